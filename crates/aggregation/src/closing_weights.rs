@@ -53,8 +53,8 @@ impl ClosingWeights {
     pub(crate) fn begin_round(&mut self, plan: &RoundPlan) {
         if self.round != plan.round {
             *self = Self { round: plan.round, revision: self.revision + 1, ..Self::default() };
-            for chunk in plan.submissions.values().flat_map(|manifest| &manifest.chunks) {
-                self.hashes.entry(chunk.stripe).or_default();
+            for stripe in plan.submissions.values().flat_map(|manifest| manifest.iterate_stripes()) {
+                self.hashes.entry(stripe).or_default();
             }
         }
     }

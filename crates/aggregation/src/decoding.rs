@@ -18,7 +18,7 @@ thread_local! {
 }
 
 pub(crate) fn get_blob(chunk: &Chunk) -> BlobId {
-    BlobId::for_chunk(chunk.submission, chunk.get_info())
+    BlobId::for_chunk(chunk.submission, chunk.get_summary())
 }
 
 /// Passes the deltas of `encoded` to `consume` on the core that decodes them, while they are in its cache. `base_hash` is

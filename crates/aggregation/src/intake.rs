@@ -30,11 +30,12 @@ impl Intake {
         Self { replica, sums, magnitudes: Mutex::default() }
     }
 
-    /// Returns once the chunk is durable on this node. `data` has been verified against the manifest's hash.
-    pub async fn accept_chunk(&self, plan: &SubmissionPlan, stripe: StripeIndex, data: Bytes) -> Result<(), ApiError> {
+    /// Returns once the chunk is durable on this node. `data` has been verified against `blob.hash`, the manifest's hash.
+    pub async fn accept_chunk(&self, plan: &SubmissionPlan, blob: BlobId, data: Bytes) -> Result<(), ApiError> {
+        let stripe = blob.stripe;
         let chunk = Chunk::find(plan.id, plan.manifest.clone(), stripe)?;
-        let (blob, sums, layout, round) = (get_blob(&chunk), self.sums.clone(), plan.layout.clone(), plan.round);
-        let _registration = self.sums.register_unstored_chunk(blob, data.clone());
+        let (sums, layout, round) = (self.sums.clone(), plan.layout.clone(), plan.round);
+        let _registration = self.sums.register_unstored_chunk((plan.id, stripe), data.clone());
         let limits = DeltaLimits::new(plan.max_abs_delta, plan.feature_level);
         let add = move |deltas: Deltas| match sums.add_on_arrival(&layout, round, &chunk, deltas, limits)? {
             Some(magnitude) => Ok((magnitude, true)),
@@ -53,7 +54,7 @@ impl Intake {
     /// Records the magnitude of a stored chunk that this process did not validate.
     pub async fn measure_chunk(&self, plan: &SubmissionPlan, stripe: StripeIndex) -> Result<(), ApiError> {
         let chunk = Chunk::find(plan.id, plan.manifest.clone(), stripe)?;
-        let encoded = self.replica.load_chunk(plan.id, chunk.get_info()).await?;
+        let encoded = self.replica.load_chunk(get_blob(&chunk)).await?;
         let layout = plan.layout.clone();
         let validate = move |deltas: Deltas| validate_chunk(&layout, stripe, deltas, DeltaLimits::default());
         self.record_magnitude(plan.id, stripe, self.decode_blob(plan, get_blob(&chunk), encoded, validate).await?);

@@ -25,7 +25,7 @@ impl Reconciler {
     /// Adds the chunks of `request` that are in the open round and stored here, and subtracts those that are released.
     pub async fn catch_up_sums(&self, plan: &RoundPlan, mut request: CatchUpRequest) {
         for (submission, manifest) in plan.submissions.iter().filter(|_| request.includes_plan) {
-            let stripes = manifest.chunks.iter().map(|chunk| chunk.stripe);
+            let stripes = manifest.iterate_stripes();
             request
                 .chunks
                 .extend(stripes.filter(|stripe| self.is_held(plan, *stripe)).map(|stripe| (*submission, stripe)));
@@ -111,13 +111,13 @@ impl Reconciler {
     ) -> Result<(), ApiError> {
         let (blob, round, limits) = (get_blob(&chunk), plan.round, DeltaLimits::default());
         let (base_hash, target_sum) = (plan.find_weights_hash(blob.stripe, chunk.manifest.base_version), sum.clone());
-        let (submission, info) = (chunk.submission, *chunk.get_info());
+        let key = (chunk.submission, chunk.stripe);
         let apply =
             move |deltas: Deltas| target_sum.lock().apply_change(round, change, &chunk, deltas, limits).map(drop);
         let load_and_apply = async {
-            let encoded = match self.sums.find_unstored_chunk(blob) {
+            let encoded = match self.sums.find_unstored_chunk(key) {
                 Some(encoded) => encoded,
-                None => self.replica.load_chunk(submission, &info).await?,
+                None => self.replica.load_chunk(blob).await?,
             };
             decode_chunk(&self.replica, &plan.layout, blob, base_hash, encoded, apply).await
         };

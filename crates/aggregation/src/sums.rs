@@ -11,7 +11,6 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use moefed_blobs::BlobId;
 use moefed_merge::{Aggregator, Chunk, ChunkMagnitude, DeltaLimits, Deltas, SumChange};
 use moefed_protocol::plan::RoundPlan;
 use moefed_protocol::{ApiError, MergePolicy, ModelLayout, StripeIndex, SubmissionId, Version};
@@ -123,7 +122,7 @@ pub struct RunningSums {
     table: Mutex<Table>,
     catch_up_request: Mutex<CatchUpRequest>,
     /// A chunk is added before its fsync. If the round closes in between, the subtraction needs its bytes.
-    unstored_chunks: Mutex<BTreeMap<BlobId, Weak<Bytes>>>,
+    unstored_chunks: Mutex<BTreeMap<ChunkKey, Weak<Bytes>>>,
 }
 
 impl RunningSums {
@@ -226,28 +225,30 @@ impl RunningSums {
         deltas: Deltas,
         limits: DeltaLimits,
     ) -> Result<Option<ChunkMagnitude>, ApiError> {
-        let sum = self.get_or_create(layout, chunk.get_info().stripe, round);
+        let sum = self.get_or_create(layout, chunk.stripe, round);
         sum.map_or(Ok(None), |sum| sum.lock().apply_change(round, SumChange::Add, chunk, deltas, limits))
     }
 
     /// [`Self::find_unstored_chunk`] returns `data` until the result is dropped.
-    pub(crate) fn register_unstored_chunk(&self, blob: BlobId, data: Bytes) -> Arc<Bytes> {
+    pub(crate) fn register_unstored_chunk(&self, key: ChunkKey, data: Bytes) -> Arc<Bytes> {
         let mut chunks = self.unstored_chunks.lock();
         // A retry may overlap the first upload of a chunk.
-        let data = chunks.get(&blob).and_then(Weak::upgrade).unwrap_or_else(|| Arc::new(data));
-        chunks.insert(blob, Arc::downgrade(&data));
+        let data = chunks.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| Arc::new(data));
+        chunks.insert(key, Arc::downgrade(&data));
         data
     }
 
-    pub(crate) fn find_unstored_chunk(&self, blob: BlobId) -> Option<Bytes> {
-        self.unstored_chunks.lock().get(&blob)?.upgrade().map(Arc::unwrap_or_clone)
+    pub(crate) fn find_unstored_chunk(&self, key: ChunkKey) -> Option<Bytes> {
+        self.unstored_chunks.lock().get(&key)?.upgrade().map(Arc::unwrap_or_clone)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use moefed_protocol::layout::Striping;
-    use moefed_protocol::{ChunkInfo, Dtype, ExpertIndex, Hash, Manifest, TensorInfo, TensorRole, TokenCounts};
+    use moefed_protocol::{
+        ChunkInfo, Dtype, ExpertIndex, FeatureLevel, Hash, Manifest, TensorInfo, TensorRole, TokenCounts,
+    };
 
     use super::*;
 
@@ -279,7 +280,7 @@ mod tests {
             unused_tensors: Default::default(),
             training_config_hash: None,
         };
-        Chunk::find(manifest.compute_id(), Arc::new(manifest), STRIPE).unwrap()
+        Chunk::find(manifest.compute_id(), Arc::new(manifest.summarize(FeatureLevel::LATEST)), STRIPE).unwrap()
     }
 
     /// Returns whether the chunk was validated by an addition.

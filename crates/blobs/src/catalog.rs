@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use moefed_protocol::{
-    ApiError, Hash, Manifest, NodeId, NodeSpec, Placement, StripeIndex, StripePlacement, SubmissionId, Version,
+    ApiError, Hash, ManifestSummary, NodeId, NodeSpec, Placement, StripeIndex, StripePlacement, SubmissionId, Version,
 };
 use moefed_store::BlobKey;
 
@@ -19,7 +19,7 @@ pub struct ExpectedBlobs {
     /// Each retained submission with the version that it is part of. Without one, its chunks are still being uploaded.
     pub submissions: Vec<(SubmissionId, Option<Version>)>,
     /// The manifests that are in memory. The others need [`Catalog::load_manifest`].
-    pub manifests: BTreeMap<SubmissionId, Arc<Manifest>>,
+    pub manifests: BTreeMap<SubmissionId, Arc<ManifestSummary>>,
 }
 
 #[async_trait::async_trait]
@@ -34,7 +34,7 @@ pub trait Catalog: Send + Sync {
     fn get_stripe_bytes(&self, stripe: StripeIndex) -> usize;
     fn list_expected_blobs(&self) -> ExpectedBlobs;
     /// The error's code is `Released` if no retry can succeed.
-    async fn load_manifest(&self, submission: SubmissionId) -> Result<Arc<Manifest>, ApiError>;
+    async fn load_manifest(&self, submission: SubmissionId) -> Result<Arc<ManifestSummary>, ApiError>;
     /// Calls `release` with each of `keys` that `node` should not hold. The catalog does not change during the call.
     fn visit_released_keys(&self, node: NodeId, keys: &[BlobKey], release: &mut dyn FnMut(&BlobKey));
     /// Returns a future that completes once many blobs may have been released since this call.

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use moefed_protocol::{ErrorCode, Manifest, StripeIndex, SubmissionId, Version};
+use moefed_protocol::{ErrorCode, ManifestSummary, StripeIndex, SubmissionId, Version};
 use moefed_store::{StoreUsage, WritePriority, get_record_bytes};
 use tokio::time::Instant;
 
@@ -80,7 +80,7 @@ pub(crate) struct Scanner {
     /// A change of this invalidates `complete_versions`.
     removed_weights_count: u64,
     /// The manifests of the submissions with missing chunks, so that each scan need not load them.
-    incomplete_manifests: BTreeMap<SubmissionId, Arc<Manifest>>,
+    incomplete_manifests: BTreeMap<SubmissionId, Arc<ManifestSummary>>,
     /// The disk space that each pending submission will take on this node.
     pub pending_bytes: BTreeMap<SubmissionId, u64>,
 }
@@ -157,10 +157,10 @@ impl Scanner {
 
     fn update_pending_bytes(&mut self, replica: &Replica, expected: &ExpectedBlobs) {
         let count_held_bytes = |submission| {
-            let chunks = expected.manifests[submission].chunks.iter();
+            let chunks = expected.manifests[submission].iterate_chunks();
             let chunks =
                 chunks.filter(|chunk| expected.placement.get_stripe(chunk.stripe).is_held_by(replica.peers.node_id));
-            count_record_bytes(chunks.map(|chunk| chunk.length.into()))
+            count_record_bytes(chunks.map(|chunk| chunk.max_length.into()))
         };
         let pending_ids = expected.submissions.iter().filter(|(_, version)| version.is_none()).map(|(id, _)| id);
         self.pending_bytes = pending_ids
@@ -184,13 +184,13 @@ impl Scanner {
                 };
                 inventory.unscanned_count += u64::from(manifest.as_ref().is_err_and(|code| code.is_retryable()));
                 let Ok(manifest) = manifest else { continue };
-                for chunk in manifest.chunks.iter().filter(|chunk| is_held(chunk.stripe)) {
-                    let (blob, length) = (BlobId::for_chunk(submission, chunk), u64::from(chunk.length));
+                for chunk in manifest.iterate_chunks().filter(|chunk| is_held(chunk.stripe)) {
+                    let (blob, length) = (BlobId::for_chunk(submission, chunk), u64::from(chunk.max_length));
                     let replicas = &expected.placement.get_stripe(chunk.stripe).replicas;
                     let is_incoming = !replicas.contains(&replica.peers.node_id);
-                    if replica.contains_blob(blob) {
-                        stored_bytes.payload_bytes += length;
-                        stored_bytes.record_bytes += get_record_bytes(length as usize) as u64;
+                    if let Some(stored_length) = replica.store.get_length(&blob.get_key()) {
+                        stored_bytes.payload_bytes += stored_length as u64;
+                        stored_bytes.record_bytes += get_record_bytes(stored_length) as u64;
                     } else {
                         let is_urgent = version > inventory.latest_version;
                         inventory.missing_blobs.push(MissingBlob { blob, length, version, is_urgent, is_incoming });

@@ -77,11 +77,11 @@ impl Peers {
     }
 
     /// Returns the first successful `read` from the other holders of a stripe, or the last error.
-    pub async fn read_from_any<F: Future<Output = Result<Bytes, ApiError>>>(
+    pub async fn read_from_any<T, F: Future<Output = Result<T, ApiError>>>(
         &self,
         placement: &StripePlacement,
         read: impl Fn(NodeId) -> F,
-    ) -> Result<Bytes, ApiError> {
+    ) -> Result<T, ApiError> {
         let mut candidates: Vec<_> = placement.iterate_holders().filter(|node| *node != self.node_id).collect();
         candidates.sort_by_key(|node| (self.is_down(*node), self.health.borrow().slow_nodes.contains(node)));
         let hedge_delay = HEDGE_DELAY + 2 * *self.read_duration.lock();

@@ -7,12 +7,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use futures::future::join_all;
-use moefed_protocol::{ApiError, ChunkInfo, ErrorCode, Hash, StripeIndex, SubmissionId};
+use moefed_protocol::{ApiError, ErrorCode, Hash, StripeIndex, SubmissionId};
 use moefed_store::{BlobKey, Store, StoreError, WritePriority};
 use parking_lot::Mutex;
 
 use crate::blob_id::BlobId;
-use crate::cache::{Cache, attach_reservation};
+use crate::cache::Cache;
 use crate::memory::WorkLimit;
 use crate::peers::{Peers, READ_BLOB};
 use crate::weights::Weights;
@@ -79,7 +79,8 @@ impl Replica {
 
     /// Answers a peer's fetch.
     pub async fn read_local_blob(&self, blob: BlobId) -> Result<Bytes, ApiError> {
-        let data = self.store.get(&blob.get_key()).await.map(|data| self.cache.reserve_for(data));
+        let stored = self.store.get_with_hash(&blob.get_key()).await;
+        let data = stored.map(|(hash, data)| self.cache.reserve_for(blob.build_read_response(hash, data)));
         data.ok_or_else(|| {
             ApiError::new(
                 if self.store.may_hold_blob(&blob.get_key()) { ErrorCode::Unavailable } else { ErrorCode::NotFound },
@@ -104,16 +105,15 @@ impl Replica {
         results.into_iter().all(|result| result.is_err_and(|error| error.code == ErrorCode::NotFound))
     }
 
-    pub async fn load_chunk(&self, submission: SubmissionId, chunk: &ChunkInfo) -> Result<Bytes, ApiError> {
-        let reservation = self.cache.reserve_bytes(chunk.length as usize);
-        Ok(attach_reservation(self.load_blob(BlobId::for_chunk(submission, chunk)).await?, reservation))
+    pub async fn load_chunk(&self, blob: BlobId) -> Result<Bytes, ApiError> {
+        Ok(self.cache.reserve_for(self.load_blob(blob).await?))
     }
 
     async fn load_blob(&self, blob: BlobId) -> Result<Bytes, ApiError> {
         if let Some(data) = self.store.get(&blob.get_key()).await {
             return Ok(data);
         }
-        let data = self.fetch_blob(blob).await?;
+        let (blob, data) = self.fetch_blob(blob).await?;
         if self.peers.catalog.get_placement(blob.stripe).is_held_by(self.peers.node_id) {
             // A full disk must not block a publication. Repair retries the write and reports the blob as missing.
             let _ = self.restore_blob(blob, data.clone(), WritePriority::Repair).await;
@@ -121,13 +121,12 @@ impl Replica {
         Ok(data)
     }
 
-    /// Reads `blob` from another replica.
-    async fn fetch_blob(&self, blob: BlobId) -> Result<Bytes, ApiError> {
+    /// Reads `blob` from another replica, and returns it with an id that has its hash.
+    async fn fetch_blob(&self, blob: BlobId) -> Result<(BlobId, Bytes), ApiError> {
         let placement = self.peers.catalog.get_placement(blob.stripe);
         let read = |node| async move {
             let data = self.peers.call_node(node, &READ_BLOB, &blob.build_payload(Bytes::new())).await?;
-            blob.verify_hash(&data).await?;
-            Ok(data)
+            blob.verify_read_response(data).await
         };
         let result = self.peers.read_from_any(&placement, read).await;
         result.map_err(|error| ApiError::unavailable(format!("cannot fetch {blob}: {error}")))
@@ -150,7 +149,7 @@ impl Replica {
     pub async fn copy_from_peer(&self, blob: BlobId, priority: WritePriority) -> Result<(), CopyError> {
         if !self.contains_blob(blob) {
             let _reservation = self.cache.reserve_bytes(self.peers.catalog.get_stripe_bytes(blob.stripe));
-            let data = self.fetch_blob(blob).await.map_err(CopyError::Fetch)?;
+            let (blob, data) = self.fetch_blob(blob).await.map_err(CopyError::Fetch)?;
             self.restore_blob(blob, data, priority).await.map_err(CopyError::Store)?;
         }
         Ok(())

@@ -43,7 +43,8 @@ fn check_ledger(world: &World, state: &mut DurabilityState, ledger: &Ledger) {
     state.latest_version = ledger.get_latest_version();
     state.has_node_failed |= ledger.iterate_nodes().any(|node| node.is_failed);
     let committed = ledger.iterate_submissions().filter(|(_, record)| record.round.is_some());
-    let chunks = committed.flat_map(|(_, record)| &record.manifest.chunks);
+    let chunk_lists = world.request_monitor.chunk_lists.lock();
+    let chunks = committed.flat_map(|(id, _)| &chunk_lists[id]);
     let chunks = chunks.map(|chunk| ("chunk", chunk.stripe, chunk.hash, chunk.length as usize));
     let weights = ledger.iterate_versions().flat_map(|(_, hashes)| layout.iterate_stripes().zip(hashes.iter()));
     let weights = weights.map(|(stripe, hash)| ("weights", stripe, *hash, layout.get_stripe(stripe).get_f32_bytes()));

@@ -1,11 +1,13 @@
-//! Observes every request, to log it and to time crashes by protocol step.
+//! Observes every request, to log it, to time crashes by protocol step, and to record the manifests.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use http::header::CONTENT_LENGTH;
 use http::{Request, Response};
 use moefed_platform::{Transport, TransportError};
+use moefed_protocol::{ChunkInfo, Manifest, SubmissionId};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
@@ -20,6 +22,8 @@ struct Trigger {
 #[derive(Default)]
 pub struct RequestMonitor {
     triggers: Mutex<Vec<Trigger>>,
+    /// The chunks of every manifest that a site has sent.
+    pub chunk_lists: Mutex<BTreeMap<SubmissionId, Vec<ChunkInfo>>>,
 }
 
 impl RequestMonitor {
@@ -32,6 +36,11 @@ impl RequestMonitor {
 
     fn observe_request(&self, source_host: &str, request: &Request<Bytes>) {
         let path = request.uri().path();
+        if path == "/v1/submissions"
+            && let Ok(manifest) = serde_json::from_slice::<Manifest>(request.body())
+        {
+            self.chunk_lists.lock().insert(manifest.compute_id(), manifest.chunks);
+        }
         let is_match = |trigger: &mut Trigger| {
             let pattern = trigger.pattern.as_bytes();
             path.contains(trigger.pattern) || request.body().windows(pattern.len()).any(|window| window == pattern)

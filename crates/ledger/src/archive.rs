@@ -57,7 +57,7 @@ pub(crate) fn is_action_key(key: &str) -> bool {
     key.starts_with("action-")
 }
 
-/// The key of the [`moefed_protocol::Manifest`] of a submission whose round is published and retained.
+/// The key of the [`moefed_protocol::ManifestSummary`] of a submission whose round is published and retained.
 pub fn format_manifest_key(id: SubmissionId) -> String {
     format!("manifest-{id}")
 }

@@ -12,8 +12,8 @@ use moefed_protocol::evaluation::MetricReport;
 use moefed_protocol::fit::FitReport;
 use moefed_protocol::privacy::SitePrivacy;
 use moefed_protocol::{
-    ApiError, FeatureLevel, Hash, Magnitude, Manifest, NodeId, Receipt, RequiredLevel, StripeIndex, SubmissionId,
-    Version, combine_levels,
+    ApiError, FeatureLevel, Hash, Magnitude, Manifest, ManifestSummary, NodeId, Receipt, RequiredLevel, StripeIndex,
+    SubmissionId, Version, combine_levels,
 };
 use serde::{Deserialize, Serialize};
 
@@ -114,10 +114,10 @@ pub enum Operation {
     RaiseFeatureLevel {
         feature_level: FeatureLevel,
     },
-    /// Begins a submission under the id that the proposer computed.
+    /// Begins a submission under the id that the proposer computed from the whole manifest, which it has validated.
     RegisterSubmission {
         id: SubmissionId,
-        manifest: Arc<Manifest>,
+        manifest: Arc<ManifestSummary>,
     },
     ReportMetrics {
         site: String,

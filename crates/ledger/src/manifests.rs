@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::archive::{ArchiveRecords, encode_value, format_manifest_key};
 use crate::{Ledger, Operation, Outcome, Response, SubmissionRecord};
 
-/// One entry's manifests end with the one that reaches this many chunks, which encode to about 4 MB.
+/// One entry's manifests end with the one that reaches this many chunks, which encode to at most 4 MB.
 const ENTRY_CHUNK_COUNT: usize = 1 << 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,7 +25,7 @@ pub(crate) fn take_entry_submissions<'a>(
     let mut chunk_count = 0;
     let batch = submissions.take_while(|(_, record)| {
         let has_room = chunk_count < ENTRY_CHUNK_COUNT;
-        chunk_count += record.manifest.chunks.len();
+        chunk_count += record.manifest.iterate_chunks().count();
         has_room
     });
     batch.map(|(id, _)| *id).collect()

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use moefed_protocol::magnitude::{SubmissionSize, UsualSize};
-use moefed_protocol::{FeatureLevel, Manifest, Outlier, Settings, Version};
+use moefed_protocol::{FeatureLevel, ManifestSummary, Outlier, Settings, Version};
 
 use crate::Ledger;
 use crate::outlier_rule::{
@@ -58,7 +58,7 @@ impl Ledger {
             && !self.evaluations.best_versions.is_ancestor(round, self.latest_version)
     }
 
-    pub(crate) fn describe_training(&self, manifest: &Manifest) -> Training {
+    pub(crate) fn describe_training(&self, manifest: &ManifestSummary) -> Training {
         Training { base_version: manifest.base_version, declared_rate: self.find_declared_rate(manifest) }
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use moefed_protocol::plan::{RoundPhase, RoundPlan, SubmissionPlan};
-use moefed_protocol::{Manifest, SubmissionId, Version};
+use moefed_protocol::{ManifestSummary, SubmissionId, Version};
 
 use crate::Ledger;
 
@@ -12,7 +12,7 @@ use crate::Ledger;
 pub fn plan_round(
     ledger: &Ledger,
     round: Version,
-    archived_manifests: &BTreeMap<SubmissionId, Arc<Manifest>>,
+    archived_manifests: &BTreeMap<SubmissionId, Arc<ManifestSummary>>,
 ) -> Option<RoundPlan> {
     let state = ledger.get_round(round)?;
     let phase = match round {

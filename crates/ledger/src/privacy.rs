@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use moefed_protocol::admin::Role;
 use moefed_protocol::instructions::{Reservation, partition_reserved_experts};
 use moefed_protocol::privacy::{MergedNoise, NoisySum, SitePrivacy};
-use moefed_protocol::{ApiError, FeatureLevel, Manifest, TokenCounts, Version};
+use moefed_protocol::{ApiError, FeatureLevel, ManifestSummary, TokenCounts, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::state::create_conflict;
@@ -59,7 +59,7 @@ fn round_to_bits(value: f32, bit_count: u32) -> f32 {
 }
 
 impl PrivacyState {
-    pub fn record_acknowledgement(&mut self, round: Version, manifest: &Manifest) {
+    pub fn record_acknowledgement(&mut self, round: Version, manifest: &ManifestSummary) {
         let Some(mode) = manifest.privacy.as_ref().map(|privacy| privacy.mode) else { return };
         let uncharged = SitePrivacy { mode, charge_count: 0, charge_id: None, max_epsilon: 0.0 };
         self.sites.entry(manifest.site.clone()).or_insert(uncharged).mode = mode;

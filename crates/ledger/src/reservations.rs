@@ -3,7 +3,7 @@
 use moefed_protocol::admin::Role;
 use moefed_protocol::instructions::{ExpertMask, Reservation, RoutingInstructions, partition_reserved_experts};
 use moefed_protocol::routers::{MaskMethod, choose_mask_method, list_masked_experts};
-use moefed_protocol::{ApiError, FeatureLevel, Manifest, Settings, Version, quote_excerpt};
+use moefed_protocol::{ApiError, FeatureLevel, ManifestSummary, Settings, Version, quote_excerpt};
 use serde::{Deserialize, Serialize};
 
 use crate::{Ledger, Round};
@@ -63,7 +63,7 @@ impl Ledger {
 
     /// Returns whether one of the manifest's experts has been reserved for other sites ever since its base was published.
     /// A site that obeys the reservations under which it began to train is therefore never refused for being late.
-    pub(crate) fn violates_reservations(&self, manifest: &Manifest) -> bool {
+    pub(crate) fn violates_reservations(&self, manifest: &ManifestSummary) -> bool {
         let retained = self.rounds.range(manifest.base_version.get_next()..).map(|(_, round)| &round.reservations);
         let former = self.former_reservations.iter().filter(|former| former.last_round > manifest.base_version);
         retained.chain(former.map(|former| &former.reservations)).all(|reservations| {

@@ -164,7 +164,9 @@ impl Ledger {
             Operation::ImportArchiveRecords(records) => self.import_archive_records(records, archive),
             Operation::IndexArchiveRecords(records) => self.index_archive_records(records),
             Operation::OpenCluster => self.open_cluster(time_ms, archive),
-            Operation::BeginSubmission(manifest) => self.begin_submission(manifest.compute_id(), manifest, time_ms),
+            Operation::BeginSubmission(manifest) => {
+                self.begin_submission(manifest.compute_id(), manifest.summarize(FeatureLevel::V1).into(), time_ms)
+            }
             Operation::RegisterSubmission { id, manifest } => self.begin_submission(id, manifest, time_ms),
             Operation::CommitSubmission { site, id, base_version, placement_epoch, magnitude } => {
                 self.commit_submission(&site, id, base_version, placement_epoch, magnitude, time_ms)

@@ -9,8 +9,8 @@ use moefed_protocol::admin::Role;
 use moefed_protocol::limits::MAX_PENDING_PER_BASE;
 use moefed_protocol::magnitude::SubmissionSize;
 use moefed_protocol::{
-    ApiError, FeatureLevel, Magnitude, Manifest, Outlier, Receipt, RefusalReason, SubmissionId, Verdict, Version,
-    quote_excerpt,
+    ApiError, FeatureLevel, Magnitude, Manifest, ManifestSummary, ModelLayout, Outlier, Receipt, RefusalReason,
+    SubmissionId, Verdict, Version, quote_excerpt,
 };
 use serde::{Deserialize, Serialize};
 
@@ -21,7 +21,7 @@ use crate::{Ledger, MAX_REFUSALS_PER_BASE, MAX_UNKNOWN_BASE_COUNT, Outcome, Resp
 /// A submission whose manifest is in the state.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SubmissionRecord {
-    pub manifest: Arc<Manifest>,
+    pub manifest: Arc<ManifestSummary>,
     /// `None` while the submission is pending.
     pub round: Option<Version>,
     /// The limit on a delta's magnitude when the submission began.
@@ -92,15 +92,20 @@ impl Ledger {
 
     /// Checks a manifest against the cluster, the model and the current limits.
     pub fn validate_manifest(&self, manifest: &Manifest) -> Result<(), ApiError> {
+        manifest.validate(self.get_cluster_layout(&manifest.cluster_id)?, self.settings.max_token_count)
+    }
+
+    /// Fails unless this is the cluster `cluster_id`.
+    fn get_cluster_layout(&self, cluster_id: &str) -> Result<&ModelLayout, ApiError> {
         let layout = self.layout.as_ref().ok_or_else(|| ApiError::unavailable("the cluster has not been created"))?;
-        if manifest.cluster_id != self.cluster_id {
+        if cluster_id != self.cluster_id {
             return Err(ApiError::invalid_input(format!(
                 "the manifest is for cluster {}, but this is cluster {:?}",
-                quote_excerpt(&manifest.cluster_id),
+                quote_excerpt(cluster_id),
                 self.cluster_id
             )));
         }
-        manifest.validate(layout, self.settings.max_token_count)
+        Ok(layout)
     }
 
     /// Returns whether a begin by `site` for `base_version` would register a submission rather than refuse it.
@@ -111,14 +116,19 @@ impl Ledger {
             && self.get_history(site, base_version).is_none_or(|history| history.acknowledged.is_none())
     }
 
-    pub(crate) fn begin_submission(&mut self, id: SubmissionId, manifest: Arc<Manifest>, time_ms: u64) -> Response {
+    pub(crate) fn begin_submission(
+        &mut self,
+        id: SubmissionId,
+        manifest: Arc<ManifestSummary>,
+        time_ms: u64,
+    ) -> Response {
         let (site, base_version) = (manifest.site.as_str(), manifest.base_version);
         self.accounts.check_role(site, Role::Site)?;
         let lookup = self.look_up_submission(site, id, base_version);
         if lookup != SubmissionLookup::Unknown {
             return Ok(Outcome::Submission(lookup));
         }
-        self.validate_manifest(&manifest)?;
+        manifest.validate(self.get_cluster_layout(&manifest.cluster_id)?, self.settings.max_token_count)?;
         let history = self.get_history(site, base_version);
         let lookup = if let Some(refusal) =
             history.and_then(|history| history.create_duplicate_refusal(id, self.get_receipt_timeline()))
@@ -189,7 +199,7 @@ impl Ledger {
         }
     }
 
-    fn register_submission(&mut self, id: SubmissionId, manifest: &Arc<Manifest>) -> Result<(), ApiError> {
+    fn register_submission(&mut self, id: SubmissionId, manifest: &Arc<ManifestSummary>) -> Result<(), ApiError> {
         let (site, base_version) = (manifest.site.as_str(), manifest.base_version);
         self.forget_unrecordable_submission(site, base_version);
         let (limit_check, timeline) = (self.check_refusal_limit(site, base_version), self.get_receipt_timeline());
@@ -248,7 +258,7 @@ impl Ledger {
             return Ok(Outcome::PlacementChanged);
         }
         let record = &self.submissions[&id];
-        if record.manifest.chunks.iter().any(|chunk| self.placement.get_stripe(chunk.stripe).epoch > placement_epoch) {
+        if record.manifest.iterate_stripes().any(|stripe| self.placement.get_stripe(stripe).epoch > placement_epoch) {
             return Ok(Outcome::PlacementChanged);
         }
         let round = self.open_round;

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use moefed_protocol::instructions::TrainingConfig;
 use moefed_protocol::round::RoundRecord;
-use moefed_protocol::{FeatureLevel, Hash, Manifest, Version};
+use moefed_protocol::{FeatureLevel, Hash, ManifestSummary, Version};
 use moefed_record::encode_message;
 
 use crate::{Ledger, Round};
@@ -36,7 +36,7 @@ impl Ledger {
         self.offered_rates.retain(|_, (round, _)| *round > self.min_base);
     }
 
-    pub(crate) fn find_declared_rate(&self, manifest: &Manifest) -> Option<f64> {
+    pub(crate) fn find_declared_rate(&self, manifest: &ManifestSummary) -> Option<f64> {
         self.offered_rates.get(&manifest.training_config_hash?).map(|(_, rate)| *rate)
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use moefed_protocol::plan::RoundPlan;
 use moefed_protocol::{
-    ApiError, ChunkInfo, Group, Manifest, MergePolicy, NodeId, StripeIndex, SubmissionId, TokenCounts,
+    ApiError, ChunkSummary, Group, ManifestSummary, MergePolicy, NodeId, StripeIndex, SubmissionId, TokenCounts,
 };
 
 use crate::policy::{SubmissionWeights, apply_token_cap, count_other_tokens};
@@ -13,25 +13,29 @@ use crate::policy::{SubmissionWeights, apply_token_cap, count_other_tokens};
 #[derive(Clone)]
 pub struct Chunk {
     pub submission: SubmissionId,
-    pub manifest: Arc<Manifest>,
+    pub manifest: Arc<ManifestSummary>,
     /// See [`count_other_tokens`]. It is 0 unless the chunk comes from a round's plan.
     pub(crate) other_token_count: u64,
-    index: usize,
+    pub stripe: StripeIndex,
 }
 
 /// Chunks for one stripe.
 pub type ChunkSet = BTreeMap<SubmissionId, Chunk>;
 
 impl Chunk {
-    pub fn find(submission: SubmissionId, manifest: Arc<Manifest>, stripe: StripeIndex) -> Result<Self, ApiError> {
-        match manifest.chunks.binary_search_by_key(&stripe, |chunk| chunk.stripe) {
-            Ok(index) => Ok(Self { submission, manifest, other_token_count: 0, index }),
-            Err(_) => Err(ApiError::invalid_input(format!("submission {submission} has no chunk for stripe {stripe}"))),
+    pub fn find(
+        submission: SubmissionId,
+        manifest: Arc<ManifestSummary>,
+        stripe: StripeIndex,
+    ) -> Result<Self, ApiError> {
+        match manifest.find_chunk(stripe) {
+            Some(_) => Ok(Self { submission, manifest, other_token_count: 0, stripe }),
+            None => Err(ApiError::invalid_input(format!("submission {submission} has no chunk for stripe {stripe}"))),
         }
     }
 
-    pub fn get_info(&self) -> &ChunkInfo {
-        &self.manifest.chunks[self.index]
+    pub fn get_summary(&self) -> ChunkSummary {
+        self.manifest.find_chunk(self.stripe).expect("the manifest has this chunk")
     }
 
     pub fn get_weights(&self, policy: &MergePolicy) -> SubmissionWeights {
@@ -53,7 +57,7 @@ impl Chunk {
 }
 
 /// Finds single chunks of a round's plan.
-pub struct PlanChunks<'a>(BTreeMap<SubmissionId, (&'a Arc<Manifest>, u64)>);
+pub struct PlanChunks<'a>(BTreeMap<SubmissionId, (&'a Arc<ManifestSummary>, u64)>);
 
 impl<'a> PlanChunks<'a> {
     pub fn new(plan: &'a RoundPlan) -> Self {
@@ -72,10 +76,10 @@ impl<'a> PlanChunks<'a> {
 pub fn group_chunks(plan: &RoundPlan, node: NodeId) -> BTreeMap<StripeIndex, ChunkSet> {
     let mut chunks = BTreeMap::<_, ChunkSet>::new();
     for (submission, (manifest, other_token_count)) in PlanChunks::new(plan).0 {
-        for (index, info) in manifest.chunks.iter().enumerate() {
-            if plan.placement.get_stripe(info.stripe).is_held_by(node) {
-                let chunk = Chunk { submission, manifest: manifest.clone(), other_token_count, index };
-                chunks.entry(info.stripe).or_default().insert(submission, chunk);
+        for stripe in manifest.iterate_stripes() {
+            if plan.placement.get_stripe(stripe).is_held_by(node) {
+                let chunk = Chunk { submission, manifest: manifest.clone(), other_token_count, stripe };
+                chunks.entry(stripe).or_default().insert(submission, chunk);
             }
         }
     }

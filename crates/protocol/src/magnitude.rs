@@ -6,7 +6,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Manifest, Version};
+use crate::{ManifestSummary, Version};
 
 /// Measured by the replicas on the decoded deltas, without those of statistics.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -34,7 +34,7 @@ pub struct SubmissionSize {
 }
 
 impl SubmissionSize {
-    pub fn new(manifest: &Manifest, magnitude: Option<Magnitude>) -> Self {
+    pub fn new(manifest: &ManifestSummary, magnitude: Option<Magnitude>) -> Self {
         let Magnitude { rms, group_rms, .. } = magnitude.unwrap_or_default();
         let noise_deviation = manifest.get_noise().map(|noise| noise.delta_deviation);
         Self { token_count: manifest.tokens.get_total(), rms, group_rms, noise_deviation }

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::{
-    ApiError, FeatureLevel, Hash, Manifest, MergePolicy, ModelLayout, Placement, StripeIndex, SubmissionId, Version,
+    ApiError, FeatureLevel, Hash, ManifestSummary, MergePolicy, ModelLayout, Placement, StripeIndex, SubmissionId,
+    Version,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,7 +26,7 @@ pub struct RoundPlan {
     pub placement: Placement,
     /// The stripe hashes of the retained versions, which include the previous one and every submission's base.
     pub versions: BTreeMap<Version, Arc<[Hash]>>,
-    pub submissions: BTreeMap<SubmissionId, Arc<Manifest>>,
+    pub submissions: BTreeMap<SubmissionId, Arc<ManifestSummary>>,
 }
 
 impl RoundPlan {
@@ -42,7 +43,7 @@ impl RoundPlan {
 /// The part of a [`RoundPlan`] that one submission's chunks need on arrival. Building it takes constant time.
 pub struct SubmissionPlan {
     pub id: SubmissionId,
-    pub manifest: Arc<Manifest>,
+    pub manifest: Arc<ManifestSummary>,
     /// The round that the submission is in or, while it is pending, the open round.
     pub round: Version,
     pub max_abs_delta: f32,

@@ -15,6 +15,7 @@ use crate::fit::FitReport;
 use crate::instructions::{Reservation, ReservationMode};
 use crate::layout::{LayoutSpec, Striping};
 use crate::magnitude::{SiteSize, SiteSizes, SubmissionSize, UsualSize};
+use crate::manifest_summary::{ChunkRun, ChunkTotals};
 use crate::model_files::ModelFiles;
 use crate::placement::ReplicaMove;
 use crate::privacy::{DeclaredNoise, NoisySum, PrivacyDeclaration, PrivacyMode, SitePrivacy};
@@ -82,6 +83,17 @@ declare_field_levels!(Manifest {
     V3: [unused_tensors, privacy],
     V5: [training_config_hash],
 });
+
+declare_field_levels!(ManifestSummary {
+    V1: [cluster_id, site, base_version, tokens, chunks, nonce],
+    V2: [encoding],
+    V3: [unused_tensors, privacy],
+    V5: [training_config_hash, chunk_totals],
+});
+
+declare_field_levels!(ChunkTotals { V5: [encoded_bytes, runs] });
+
+declare_field_levels!(ChunkRun { V5: [start, end, max_length] });
 
 declare_field_levels!(PrivacyDeclaration { V3: [mode, noise] });
 

@@ -70,6 +70,13 @@ pub struct ChunkInfo {
     pub length: u32,
 }
 
+impl ChunkInfo {
+    /// `chunks` must be in stripe order.
+    pub fn find_in(chunks: &[Self], stripe: StripeIndex) -> Option<&Self> {
+        chunks.binary_search_by_key(&stripe, |chunk| chunk.stripe).ok().map(|index| &chunks[index])
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Manifest {
     pub cluster_id: String,
@@ -135,7 +142,7 @@ impl Manifest {
     }
 
     pub fn find_chunk(&self, stripe: StripeIndex) -> Option<&ChunkInfo> {
-        self.chunks.binary_search_by_key(&stripe, |chunk| chunk.stripe).ok().map(|index| &self.chunks[index])
+        ChunkInfo::find_in(&self.chunks, stripe)
     }
 
     pub fn get_encoded_bytes(&self) -> u64 {
@@ -144,35 +151,54 @@ impl Manifest {
 
     /// Checks the counts, and that the chunks are exactly those that the counts require.
     pub fn validate(&self, layout: &ModelLayout, max_token_count: u32) -> Result<(), ApiError> {
-        self.tokens.validate(layout, max_token_count)?;
-        self.get_noise().into_iter().try_for_each(DeclaredNoise::validate)?;
-        self.unused_tensors.validate(layout)?;
-        let expected_stripes = layout.list_submission_stripes(self.tokens.iterate_experts());
-        if self.chunks.len() != expected_stripes.len() {
+        validate_declarations(&self.tokens, self.get_noise(), &self.unused_tensors, layout, max_token_count)?;
+        validate_chunks(&self.chunks, &self.tokens, layout)
+    }
+}
+
+pub(crate) fn validate_declarations(
+    tokens: &TokenCounts,
+    noise: Option<&DeclaredNoise>,
+    unused_tensors: &TensorSet,
+    layout: &ModelLayout,
+    max_token_count: u32,
+) -> Result<(), ApiError> {
+    tokens.validate(layout, max_token_count)?;
+    noise.into_iter().try_for_each(DeclaredNoise::validate)?;
+    unused_tensors.validate(layout)
+}
+
+/// `tokens` must be valid.
+pub(crate) fn validate_chunks(
+    chunks: &[ChunkInfo],
+    tokens: &TokenCounts,
+    layout: &ModelLayout,
+) -> Result<(), ApiError> {
+    let expected_stripes = layout.list_submission_stripes(tokens.iterate_experts());
+    if chunks.len() != expected_stripes.len() {
+        return Err(ApiError::invalid_input(format!(
+            "the manifest lists {} chunks, but the gate and its experts have {} stripes",
+            chunks.len(),
+            expected_stripes.len()
+        )));
+    }
+    for (chunk, expected_stripe) in chunks.iter().zip(expected_stripes) {
+        let stripe = layout.get_stripe(expected_stripe);
+        if chunk.stripe != expected_stripe {
             return Err(ApiError::invalid_input(format!(
-                "the manifest lists {} chunks, but the gate and its experts have {} stripes",
-                self.chunks.len(),
-                expected_stripes.len()
+                "the manifest lists stripe {} where stripe {expected_stripe} of {} is expected",
+                chunk.stripe, stripe.group
             )));
         }
-        for (chunk, expected_stripe) in self.chunks.iter().zip(expected_stripes) {
-            let stripe = layout.get_stripe(expected_stripe);
-            if chunk.stripe != expected_stripe {
-                return Err(ApiError::invalid_input(format!(
-                    "the manifest lists stripe {} where stripe {expected_stripe} of {} is expected",
-                    chunk.stripe, stripe.group
-                )));
-            }
-            let max_length = get_max_chunk_bytes(stripe.parameter_count);
-            if !(1..=max_length).contains(&(chunk.length as usize)) {
-                return Err(ApiError::invalid_input(format!(
-                    "the chunk for stripe {expected_stripe} of {} has {} bytes, expected 1 to {max_length}",
-                    stripe.group, chunk.length
-                )));
-            }
+        let max_length = get_max_chunk_bytes(stripe.parameter_count);
+        if !(1..=max_length).contains(&(chunk.length as usize)) {
+            return Err(ApiError::invalid_input(format!(
+                "the chunk for stripe {expected_stripe} of {} has {} bytes, expected 1 to {max_length}",
+                stripe.group, chunk.length
+            )));
         }
-        Ok(())
     }
+    Ok(())
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

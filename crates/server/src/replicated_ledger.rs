@@ -10,7 +10,7 @@ use moefed_ledger::archive::{ArchiveRecords, SiteHistories, decode_value, format
 use moefed_ledger::{Command, Ledger, Operation, Outcome, ReleaseCounts, Response};
 use moefed_platform::process::{get_unix_millis, spawn_essential};
 use moefed_protocol::backup::LOST_RECORD;
-use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, Manifest, NodeId, SubmissionId, Version};
+use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, ManifestSummary, NodeId, SubmissionId, Version};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -371,7 +371,7 @@ impl LedgerView for ReplicatedLedger {
         self.consensus.subscribe_applied()
     }
 
-    async fn read_archived_manifest(&self, id: SubmissionId) -> Result<Option<Arc<Manifest>>, ApiError> {
+    async fn read_archived_manifest(&self, id: SubmissionId) -> Result<Option<Arc<ManifestSummary>>, ApiError> {
         self.read_archive(&format_manifest_key(id)).await
     }
 

@@ -20,7 +20,7 @@ use crate::fencing::{
 use crate::node::{Components, NodeContext};
 use crate::peer_filter::PeerFilter;
 use crate::replicated_ledger::ReplicatedLedger;
-use crate::shard::{LedgerView, Shard};
+use crate::shard::{LedgerView, LocalChunkLists, Shard};
 use crate::{api, certificates, controller, divergence, peer};
 
 /// Internal sizes and intervals. Tests shrink them, so that a short run takes snapshots and fills segments.
@@ -90,7 +90,9 @@ impl Node {
         let ledger = ReplicatedLedger::start(consensus);
         peer_filter.read_incarnation.get_or_init(|| ledger.consensus.create_incarnation_reader());
         let store = Store::open_locked(store_directory, tuning.store).await?;
-        let shard = Shard::start(&config.resources, store, ledger.clone(), rpc.clone(), view.subscribe_health());
+        let chunk_lists = LocalChunkLists::open(file_system.clone(), config.data_directory.join("chunk-lists")).await;
+        let shard =
+            Shard::start(&config.resources, store, chunk_lists, ledger.clone(), rpc.clone(), view.subscribe_health());
         let context = Arc::new(Components {
             view,
             responses: Default::default(),

@@ -210,6 +210,21 @@ impl Store {
         self.0.read_blob(*key).await.map(|(_, data)| data)
     }
 
+    /// Like [`Self::get`], with the blob's hash.
+    pub async fn get_with_hash(&self, key: &BlobKey) -> Option<(Hash, Bytes)> {
+        self.0.read_blob(*key).await.map(|(location, data)| (location.extent.hash, data))
+    }
+
+    /// Returns the hash and the length in the record header of a blob, which may be damaged.
+    pub fn find_hash_and_length(&self, key: &BlobKey) -> Option<(Hash, usize)> {
+        self.0.index.lock().find_record(key).map(|location| (location.extent.hash, location.extent.payload_bytes))
+    }
+
+    /// Returns the length of a blob that is present.
+    pub fn get_length(&self, key: &BlobKey) -> Option<usize> {
+        self.0.index.lock().get_location(key).map(|location| location.extent.payload_bytes)
+    }
+
     /// Reads the blob from the disk and returns its length. A damaged blob that is intact again becomes present.
     pub async fn verify_blob(&self, key: &BlobKey) -> Option<usize> {
         self.0.verify_blob(*key).await

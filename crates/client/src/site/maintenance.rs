@@ -90,6 +90,13 @@ impl Submitter {
             // The submission never began. Beginning it now gets the receipt that says why it does not count.
             None => self.begin_submission(submission).await?,
         };
+        let state = match state {
+            // The nodes may have lost the hashes of these chunks too.
+            SubmissionState::Decided { lost_stripes, .. } if !lost_stripes.is_empty() => {
+                self.begin_submission(submission).await?
+            }
+            state => state,
+        };
         if matches!(state, SubmissionState::Pending { .. }) {
             return Ok(());
         }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use moefed_protocol::limits::get_record_bytes;
-use moefed_protocol::{FeatureLevel, Hash, Manifest, NodeId, StripePlacement, Version};
+use moefed_protocol::{FeatureLevel, Hash, ManifestSummary, NodeId, StripePlacement, Version};
 use serde::{Deserialize, Serialize};
 
 use super::release::{Release, ReleaseCounts, ReleaseScope};
@@ -67,12 +67,12 @@ pub(crate) struct StripeBytes {
     pub submission: u64,
 }
 
-fn iterate_record_bytes(manifest: &Manifest) -> impl Iterator<Item = (usize, u64)> {
-    manifest.chunks.iter().map(|chunk| (chunk.stripe.to_usize(), get_record_bytes(chunk.length as usize) as u64))
+fn iterate_record_bytes(manifest: &ManifestSummary) -> impl Iterator<Item = (usize, u64)> {
+    manifest.iterate_chunks().map(|chunk| (chunk.stripe.to_usize(), get_record_bytes(chunk.max_length as usize) as u64))
 }
 
 /// Adds the disk space of the chunks of `manifest` to `stripe_bytes`, which has an element for each stripe.
-pub fn count_stripe_bytes(manifest: &Manifest, stripe_bytes: &mut [u64]) {
+pub fn count_stripe_bytes(manifest: &ManifestSummary, stripe_bytes: &mut [u64]) {
     iterate_record_bytes(manifest).for_each(|(stripe, byte_count)| stripe_bytes[stripe] += byte_count);
 }
 
@@ -88,21 +88,21 @@ impl StorageAccount {
     }
 
     /// Returns the disk space of the chunks of `manifest` in each replica set.
-    pub(super) fn count_set_bytes(&self, manifest: &Manifest) -> Vec<u64> {
+    pub(super) fn count_set_bytes(&self, manifest: &ManifestSummary) -> Vec<u64> {
         let mut by_set = vec![0; self.sets.len()];
         iterate_record_bytes(manifest).for_each(|(stripe, byte_count)| by_set[self.set_indexes[stripe]] += byte_count);
         by_set
     }
 
-    pub fn add_chunks(&mut self, class: ChunkClass, manifest: &Manifest) {
+    pub fn add_chunks(&mut self, class: ChunkClass, manifest: &ManifestSummary) {
         self.update_chunks(class, manifest, u64::checked_add);
     }
 
-    pub fn remove_chunks(&mut self, class: ChunkClass, manifest: &Manifest) {
+    pub fn remove_chunks(&mut self, class: ChunkClass, manifest: &ManifestSummary) {
         self.update_chunks(class, manifest, u64::checked_sub);
     }
 
-    fn update_chunks(&mut self, class: ChunkClass, manifest: &Manifest, update: fn(u64, u64) -> Option<u64>) {
+    fn update_chunks(&mut self, class: ChunkClass, manifest: &ManifestSummary, update: fn(u64, u64) -> Option<u64>) {
         let create_empty = || Tally { by_stripe: vec![0; self.set_indexes.len()], by_set: vec![0; self.sets.len()] };
         let tally = self.chunks.entry(class).or_insert_with(create_empty);
         for (stripe, byte_count) in iterate_record_bytes(manifest) {

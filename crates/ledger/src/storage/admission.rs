@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use moefed_protocol::limits::PUBLICATION_RESERVE_DIVISOR;
-use moefed_protocol::{ApiError, ErrorCode, Manifest, NodeId, StripePlacement};
+use moefed_protocol::{ApiError, ErrorCode, ManifestSummary, NodeId, StripePlacement};
 
 use super::account::add_bytes;
 use super::release::{Release, ReleaseScope};
@@ -52,7 +52,7 @@ impl Ledger {
     }
 
     /// Returns the release that admits `manifest`, which must be valid.
-    fn plan_admission(&self, manifest: &Manifest) -> Result<Release, ApiError> {
+    fn plan_admission(&self, manifest: &ManifestSummary) -> Result<Release, ApiError> {
         let Some(account) = &self.storage else { return Ok(Release::default()) };
         let set_bytes = account.count_set_bytes(manifest);
         let is_sufficient = |release: &Release| {
@@ -74,7 +74,12 @@ impl Ledger {
     }
 
     /// The refusal is permanent if the submission and two versions exceed the size of the nodes' file systems.
-    fn create_refusal_error(&self, account: &StorageAccount, manifest: &Manifest, set_bytes: &[u64]) -> ApiError {
+    fn create_refusal_error(
+        &self,
+        account: &StorageAccount,
+        manifest: &ManifestSummary,
+        set_bytes: &[u64],
+    ) -> ApiError {
         let format_shortage = |nodes: &FullNodes| {
             let names = Vec::from_iter(nodes.iter().map(|node| self.nodes[node].spec.name.as_str()));
             format!("no disk space for {} bytes of chunks on {}", manifest.get_encoded_bytes(), names.join(", "))
@@ -101,12 +106,12 @@ impl Ledger {
     }
 
     /// Fails like the begin of `manifest` would for lack of disk space. The manifest must be valid.
-    pub fn check_disk_space(&self, manifest: &Manifest) -> Result<(), ApiError> {
+    pub fn check_disk_space(&self, manifest: &ManifestSummary) -> Result<(), ApiError> {
         self.plan_admission(manifest).map(drop)
     }
 
     /// Returns whether `manifest` would have disk space if the leases of the other sites ended.
-    pub fn has_space_without_leases(&self, manifest: &Manifest) -> bool {
+    pub fn has_space_without_leases(&self, manifest: &ManifestSummary) -> bool {
         let Some(account) = self.storage.as_ref().filter(|_| !self.has_lease(&manifest.site)) else { return false };
         let release = self.list_releases(ReleaseScope::History, Some(manifest.base_version)).pop().unwrap_or_default();
         let (mut set_bytes, added_bytes) =
@@ -119,7 +124,7 @@ impl Ledger {
     }
 
     /// Frees the space that `manifest` needs, or fails without a change.
-    pub(crate) fn admit_submission(&mut self, manifest: &Manifest) -> Result<(), ApiError> {
+    pub(crate) fn admit_submission(&mut self, manifest: &ManifestSummary) -> Result<(), ApiError> {
         let release = self.plan_admission(manifest)?;
         self.apply_release(&release);
         Ok(())

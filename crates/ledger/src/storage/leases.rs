@@ -70,7 +70,8 @@ impl Ledger {
             self.remove_submission(*id);
             self.get_history_mut(&manifest.site, manifest.base_version).pending.retain(|pending_id| pending_id != id);
             self.placement.epoch += 1;
-            self.placement.stripes[manifest.chunks[0].stripe.to_usize()].epoch = self.placement.epoch;
+            let first_stripe = manifest.iterate_stripes().next().expect("a submission has the gate's chunks");
+            self.placement.stripes[first_stripe.to_usize()].epoch = self.placement.epoch;
         }
         Ok(Outcome::Applied)
     }

@@ -12,7 +12,10 @@ fn operation_of_level_2_is_refused_until_the_level_rises_and_the_level_never_fal
     let (mut harness, settings) = (Harness::with_feature_level(FeatureLevel::V1), create_genesis(5, 0, 2).settings);
     let pending = harness.begin_pending(0, 0);
     let id = SubmissionId(Hash::compute(b"the proposer's id"));
-    let registration = Operation::RegisterSubmission { id, manifest: harness.create_manifest(1, 0) };
+    let registration = Operation::RegisterSubmission {
+        id,
+        manifest: harness.create_manifest(1, 0).summarize(FeatureLevel::V1).into(),
+    };
     assert_error(harness.apply(registration.clone()), ErrorCode::Conflict, "needs feature level 2");
     let update = harness.execute(AdminAction::UpdateSettings { settings: settings.restrict_to(FeatureLevel::V2) });
     assert_error(update, ErrorCode::Conflict, "needs feature level 2");

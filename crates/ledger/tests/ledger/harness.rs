@@ -168,8 +168,17 @@ impl Harness {
 
     /// Returns `None` while the submission is pending.
     pub fn begin(&mut self, manifest: &Arc<Manifest>) -> Result<Option<Receipt>, ApiError> {
-        let outcome = self.apply(Operation::BeginSubmission(manifest.clone()))?;
+        let operation = match self.ledger.get_feature_level() {
+            FeatureLevel::V1 => Operation::BeginSubmission(manifest.clone()),
+            _ => self.create_registration(manifest),
+        };
+        let outcome = self.apply(operation)?;
         Ok(self.resolve_outcome(manifest, outcome))
+    }
+
+    pub fn create_registration(&self, manifest: &Manifest) -> Operation {
+        let summary = manifest.summarize(self.ledger.get_feature_level());
+        Operation::RegisterSubmission { id: manifest.compute_id(), manifest: summary.into() }
     }
 
     pub fn create_commit(&self, manifest: &Manifest) -> Operation {

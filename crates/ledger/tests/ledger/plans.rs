@@ -27,6 +27,7 @@ fn plan_has_pending_submissions_until_the_close_and_never_omits_a_committed_one(
 
     harness.apply(harness.ledger.plan_manifest_archival().unwrap()).unwrap();
     assert_eq!(summarize_plan(&harness, 1), None);
-    let archived_manifests = BTreeMap::from([(committed, manifest)]);
+    let archived_manifests =
+        BTreeMap::from([(committed, manifest.summarize(moefed_protocol::FeatureLevel::LATEST).into())]);
     assert_eq!(plan_round(&harness.ledger, Version(1), &archived_manifests).unwrap().submissions, archived_manifests);
 }

@@ -146,7 +146,7 @@ impl Generator {
         let (kind, harness) = (self.draw_below(25), &self.harness);
         match kind {
             0 | 1 => Operation::BeginSubmission(manifest),
-            2 | 3 => Operation::RegisterSubmission { id, manifest },
+            2 | 3 => harness.create_registration(&manifest),
             4 | 5 => harness.create_commit(&manifest),
             6 => Operation::RecordStaleRefusal { site, id, base_version },
             7 => Operation::CheckDeadline { round: harness.ledger.get_open_round() },

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use moefed_ledger::archive::{decode_value, format_manifest_key};
 use moefed_ledger::{Command, Operation};
 use moefed_protocol::admin::{AdminAction, Role};
-use moefed_protocol::{ChunkInfo, ExpertIndex, FeatureLevel, Hash, Manifest, TokenCounts, Version};
+use moefed_protocol::{ChunkInfo, ExpertIndex, FeatureLevel, Hash, Manifest, ManifestSummary, TokenCounts, Version};
 use moefed_record::encode_message;
 
 use crate::harness::{Harness, create_account, create_genesis};
@@ -137,7 +137,8 @@ fn published_manifest_moves_to_the_archive_until_its_round_is_released() {
     harness.begin_pending(1, 2);
     archive_manifests(&mut harness);
     assert_eq!((harness.ledger.iterate_submissions().count(), harness.ledger.get_pending_count()), (1, 1));
-    assert_eq!(decode_value::<Manifest>(&harness.archive[&key]).unwrap(), *manifest);
+    let summary = decode_value::<ManifestSummary>(&harness.archive[&key]).unwrap();
+    assert_eq!(summary.build_manifest(manifest.chunks.clone()), *manifest);
     harness.run_rounds(1);
     assert!(harness.ledger.is_submission_retained(&id));
     assert!(harness.ledger.list_releasable_versions().is_empty(), "version 0 is the deferred submission's base");

@@ -249,7 +249,7 @@ fn upgraded_ledger_gets_the_account_of_one_that_began_at_level_5() {
         if let Some(round) = harness.ledger.find_uncounted_round() {
             assert_eq!(harness.ledger.count_accounted_bytes(), None);
             let mut stripe_bytes = vec![0; 12];
-            count_stripe_bytes(&archived, &mut stripe_bytes);
+            count_stripe_bytes(&archived.summarize(FeatureLevel::V4), &mut stripe_bytes);
             harness.apply(Operation::RecordRoundBytes { round, stripe_bytes }).unwrap();
         }
         harness.ledger.count_accounted_bytes().unwrap()
@@ -275,7 +275,10 @@ fn measure_the_entries_of_a_large_cluster() {
             let stripes = layout.list_submission_stripes(tokens.iterate_experts()).into_iter();
             let chunks = stripes.map(|stripe| ChunkInfo { stripe, hash: Hash::default(), length: 4 }).collect();
             let manifest = Manifest { tokens, chunks, ..Manifest::clone(&harness.create_manifest(site, 20)) };
-            Operation::RegisterSubmission { id: manifest.compute_id(), manifest: manifest.into() }
+            Operation::RegisterSubmission {
+                id: manifest.compute_id(),
+                manifest: manifest.summarize(FeatureLevel::LATEST).into(),
+            }
         }));
         let last_begin = begins.pop().unwrap();
         let measure = |name: &str, ledger: &mut Ledger, operations: Vec<Operation>| {

@@ -1,7 +1,5 @@
 //! What operators and auditors look up: actions, accounts, receipts, rounds, and the inputs of a recomputation.
 
-use std::sync::Arc;
-
 use axum::Json;
 use axum::extract::State;
 use bytes::Bytes;
@@ -222,9 +220,9 @@ pub(super) async fn get_manifest(
     _: Caller<Auditor>,
     State(context): State<NodeContext>,
     Path(id): Path<SubmissionId>,
-) -> HttpResult<Json<Arc<Manifest>>> {
+) -> HttpResult<Json<Manifest>> {
     check_retained(&context, id).await?;
-    Ok(Json(crate::shard::LedgerView::load_manifest(&*context.ledger, id).await?))
+    Ok(Json(context.shard.chunk_lists.assemble_manifest(id).await?))
 }
 
 /// Download a stored chunk

@@ -3,12 +3,13 @@
 //! A commit is proposed only after every chunk was found durable on a majority. A receipt is final, so any node that
 //! has one may return it without a quorum. Another site's submission is indistinguishable from an unknown one.
 
-use std::sync::Arc;
+use std::pin::pin;
 use std::time::Duration;
 
 use axum::Json;
 use axum::body::Body;
 use axum::extract::{Request, State};
+use futures::FutureExt;
 use futures::future::try_join_all;
 use http::StatusCode;
 use http::request::Parts;
@@ -17,7 +18,8 @@ use moefed_protocol::api::SubmissionState;
 use moefed_protocol::limits::{MAX_BATCHED_CHUNK_BYTES, MAX_BATCHED_CHUNK_COUNT};
 use moefed_protocol::schedule::LATENESS_HEADER;
 use moefed_protocol::{
-    ApiError, ChunkInfo, ErrorCode, FeatureLevel, Manifest, Receipt, StripeIndex, SubmissionId, Version, quote_excerpt,
+    ApiError, ChunkInfo, ErrorCode, FeatureLevel, Manifest, ManifestSummary, Receipt, StripeIndex, SubmissionId,
+    Version, quote_excerpt,
 };
 use serde::Deserialize;
 use tokio::time::{Instant, sleep};
@@ -31,7 +33,7 @@ use super::extractors::{
 };
 use super::lost_receipts::rebuild_history;
 use crate::node::NodeContext;
-use crate::shard::DurabilityReport;
+use crate::shard::{DurabilityReport, SubmissionKey};
 
 /// Attempts at a commit while the placement keeps changing under it.
 const MAX_COMMIT_ATTEMPT_COUNT: usize = 4;
@@ -60,29 +62,29 @@ pub(super) struct BatchQuery {
     further_stripes: Option<String>,
 }
 
+fn create_batch_error(id: SubmissionId, text: &str) -> ApiError {
+    ApiError::invalid_input(format!(
+        "further_stripes contains {}, expected fewer than {MAX_BATCHED_CHUNK_COUNT} stripes of submission {id} whose \
+         chunks have at most {MAX_BATCHED_CHUNK_BYTES} bytes",
+        quote_excerpt(text)
+    ))
+}
+
 impl BatchQuery {
-    fn list_chunks(
+    fn list_stripes(
         &self,
         id: SubmissionId,
-        manifest: &Manifest,
+        manifest: &ManifestSummary,
         first: StripeIndex,
-    ) -> Result<Vec<ChunkInfo>, ApiError> {
-        let describe_stripe = || ApiError::invalid_input(format!("submission {id} has no chunk for stripe {first}"));
-        let mut chunks = vec![*manifest.find_chunk(first).ok_or_else(describe_stripe)?];
+    ) -> Result<Vec<StripeIndex>, ApiError> {
+        let mut stripes = vec![first];
         for text in self.further_stripes.iter().flat_map(|list| list.split_terminator(',')) {
-            let chunk = text.trim().parse().ok().and_then(|stripe| manifest.find_chunk(stripe));
-            match chunk.filter(|chunk| chunk.length as usize <= MAX_BATCHED_CHUNK_BYTES) {
-                Some(chunk) if chunks.len() < MAX_BATCHED_CHUNK_COUNT => chunks.push(*chunk),
-                _ => {
-                    return Err(ApiError::invalid_input(format!(
-                        "further_stripes contains {}, expected fewer than {MAX_BATCHED_CHUNK_COUNT} stripes of \
-                         submission {id} whose chunks have at most {MAX_BATCHED_CHUNK_BYTES} bytes",
-                        quote_excerpt(text)
-                    )));
-                }
+            match text.trim().parse().ok().filter(|stripe| manifest.find_chunk(*stripe).is_some()) {
+                Some(stripe) if stripes.len() < MAX_BATCHED_CHUNK_COUNT => stripes.push(stripe),
+                _ => return Err(create_batch_error(id, text)),
             }
         }
-        Ok(chunks)
+        Ok(stripes)
     }
 }
 
@@ -201,21 +203,36 @@ impl<'a> Submission<'a> {
         }
     }
 
-    async fn begin_submission(&self, manifest: Arc<Manifest>) -> Result<SubmissionState, ApiError> {
+    fn distribute_entries(&self, chunks: &[ChunkInfo]) {
+        let key = SubmissionKey { id: self.id, site: self.site.to_owned(), base_version: self.base_version };
+        self.context.shard.chunk_lists.distribute_entries(&key, chunks);
+    }
+
+    async fn begin_submission(&self, mut manifest: Manifest) -> Result<SubmissionState, ApiError> {
         let mut lookup = self.look_up_state();
         if lookup == SubmissionLookup::Unknown {
-            self.wait_for_admission(&manifest).await?;
+            let is_acceptable = self.wait_for_admission(&manifest).await?;
             let feature_level = self.context.ledger.read(Ledger::get_feature_level);
-            let manifest = Arc::new(Arc::unwrap_or_clone(manifest).restrict_to(feature_level));
+            manifest = manifest.restrict_to(feature_level);
+            // The list travels beside the proposal, so it is usually on the replicas before they apply the begin.
+            if is_acceptable && feature_level >= FeatureLevel::V5 {
+                self.distribute_entries(&manifest.chunks);
+            }
             let operation = match feature_level {
-                FeatureLevel::V1 => Operation::BeginSubmission(manifest.clone()),
-                _ => Operation::RegisterSubmission { id: self.id, manifest: manifest.clone() },
+                FeatureLevel::V1 => Operation::BeginSubmission(manifest.clone().into()),
+                _ => Operation::RegisterSubmission { id: self.id, manifest: manifest.summarize(feature_level).into() },
             };
-            let Some(ledger_lookup) = self.propose_operation(operation).await? else {
-                let missing_stripes = manifest.chunks.iter().map(|chunk| chunk.stripe).collect();
-                return Ok(SubmissionState::Pending { missing_stripes });
-            };
-            lookup = ledger_lookup;
+            match self.propose_operation(operation).await? {
+                Some(ledger_lookup) => lookup = ledger_lookup,
+                None if is_acceptable => {
+                    let missing_stripes = manifest.chunks.iter().map(|chunk| chunk.stripe).collect();
+                    return Ok(SubmissionState::Pending { missing_stripes });
+                }
+                None => lookup = SubmissionLookup::Pending,
+            }
+        }
+        if self.context.shard.chunk_lists.needs_list(self.id) {
+            self.distribute_entries(&manifest.chunks);
         }
         let progress = match lookup {
             SubmissionLookup::Archived => Progress::Decided(self.decide_stale_base().await?),
@@ -225,30 +242,37 @@ impl<'a> Submission<'a> {
     }
 
     /// A begin that only the leases of other sites keep from the disks waits for their end. The wait counts as the
-    /// cluster's delay, so the close waits too.
-    async fn wait_for_admission(&self, manifest: &Manifest) -> Result<(), ApiError> {
+    /// cluster's delay, so the close waits too. Returns the result of [`Self::check_admission`].
+    async fn wait_for_admission(&self, manifest: &Manifest) -> Result<bool, ApiError> {
+        let summary = &manifest.summarize(FeatureLevel::LATEST);
         let (ledger, deadline) = (&self.context.ledger, Instant::now() + MAX_SPACE_WAIT);
         loop {
-            let result = ledger.read_or_catch_up(|ledger| self.check_admission(ledger, manifest)).await;
+            let result = ledger.read_or_catch_up(|ledger| self.check_admission(ledger, manifest, summary)).await;
             let Err(ApiError { code: ErrorCode::DiskFull, .. }) = result else { return result };
             *self.context.admission.disk_refused_at.lock() = Some(Instant::now());
-            if Instant::now() >= deadline || !ledger.read(|ledger| ledger.has_space_without_leases(manifest)) {
+            if Instant::now() >= deadline || !ledger.read(|ledger| ledger.has_space_without_leases(summary)) {
                 return result;
             }
             sleep(SPACE_CHECK_INTERVAL).await;
         }
     }
 
-    /// Keeps a begin that the ledger would refuse without a verdict out of the log.
-    fn check_admission(&self, ledger: &Ledger, manifest: &Manifest) -> Result<(), ApiError> {
+    /// Keeps a begin that the ledger would refuse without a verdict out of the log. Returns whether the manifest is valid
+    /// and is likely to be registered.
+    fn check_admission(
+        &self,
+        ledger: &Ledger,
+        manifest: &Manifest,
+        summary: &ManifestSummary,
+    ) -> Result<bool, ApiError> {
         if ledger.look_up_submission(self.site, self.id, self.base_version) != SubmissionLookup::Unknown {
-            return Ok(());
+            return Ok(false);
         }
         ledger.validate_manifest(manifest)?;
-        if ledger.is_base_acceptable(self.site, self.base_version) {
-            ledger.check_disk_space(manifest)?;
+        if !ledger.is_base_acceptable(self.site, self.base_version) {
+            return Ok(false);
         }
-        Ok(())
+        ledger.check_disk_space(summary).map(|()| true)
     }
 
     /// A refusal for an archived base is recorded in the history of the version that was then the latest. The ledger finds
@@ -281,6 +305,18 @@ impl<'a> Submission<'a> {
         Ok(receipt)
     }
 
+    /// Sends the entries of `stripes` to their holders again, or fails with `not_found`, after which the site begins again.
+    async fn restore_entries(&self, stripes: &[StripeIndex]) -> Result<(), ApiError> {
+        let manifest = self.context.ledger.read(|ledger| Some(ledger.get_submission(&self.id)?.manifest.clone()));
+        let Some(manifest) = manifest.filter(|manifest| manifest.get_chunk_list().is_none()) else { return Ok(()) };
+        match self.context.shard.uploads.find_entries(self.id, &manifest, stripes).await {
+            Ok(chunks) => self.distribute_entries(&chunks),
+            Err(error) if error.code == ErrorCode::NotFound => return Err(error),
+            Err(_) => {}
+        }
+        Ok(())
+    }
+
     async fn commit_submission(&self) -> Result<Progress, ApiError> {
         if self.look_up_state() == SubmissionLookup::Unknown {
             self.context.ledger.wait_for_barrier().await?;
@@ -289,6 +325,10 @@ impl<'a> Submission<'a> {
             let DurabilityReport { placement_epoch, magnitude, .. } =
                 match self.resolve_lookup(self.look_up_state()).await? {
                     Progress::Pending(durability) if durability.missing_stripes.is_empty() => durability,
+                    Progress::Pending(durability) => {
+                        Box::pin(self.restore_entries(&durability.missing_stripes)).await?;
+                        return Ok(Progress::Pending(durability));
+                    }
                     progress => return Ok(progress),
                 };
             let (site, id, base_version) = (self.site.to_owned(), self.id, self.base_version);
@@ -328,7 +368,7 @@ pub(super) async fn begin_submission(
     }
     let (id, base_version) = (manifest.compute_id(), manifest.base_version);
     let _queue_entry = context.load.record_request(&caller.name, id, base_version, lateness);
-    Ok(Json(Submission::new(&context, &caller, id, base_version).begin_submission(Arc::new(manifest)).await?))
+    Ok(Json(Submission::new(&context, &caller, id, base_version).begin_submission(manifest).await?))
 }
 
 /// Upload one chunk, or several small ones
@@ -358,14 +398,25 @@ pub(super) async fn upload_chunk(
         }
     };
     let _request_token = context.upload_activity.record_request(id);
-    let chunks = query.list_chunks(id, &manifest, stripe)?;
+    let stripes = query.list_stripes(id, &manifest, stripe)?;
+    let mut find_entries = pin!(context.shard.uploads.find_entries(id, &manifest, &stripes));
+    let chunks = match find_entries.as_mut().now_or_never() {
+        Some(result) => result?,
+        None => {
+            let _reservation = reserve_ledger_wait(&context, &caller.name, &parts)?;
+            find_entries.await?
+        }
+    };
+    if let Some(chunk) = chunks[1..].iter().find(|chunk| chunk.length as usize > MAX_BATCHED_CHUNK_BYTES) {
+        return Err(create_batch_error(id, &chunk.stripe.to_string()).into());
+    }
     let body_bytes = chunks.iter().map(|chunk| chunk.length as usize).sum();
     let (data, reservation) = read_body(&context, &caller.name, body, body_bytes).await?;
     let decoded_bytes = chunks.iter().map(|chunk| get_stripe_bytes(&context, chunk.stripe)).sum::<Result<_, _>>()?;
     // The copy to the third replica may outlive this request.
     let mut data = attach_reservation(data, reservation);
     let uploads = Vec::from_iter(chunks.iter().map(|chunk| {
-        context.shard.uploads.upload_chunk(id, chunk.stripe, data.split_to(data.len().min(chunk.length as usize)))
+        context.shard.uploads.upload_listed_chunk(id, *chunk, data.split_to(data.len().min(chunk.length as usize)))
     }));
     let upload = async {
         let queue_entry = context.load.record_request(&caller.name, id, manifest.base_version, Duration::ZERO);

@@ -111,10 +111,22 @@ impl Downloads {
         Self { ledger, replica, publisher, served_bytes: AtomicU64::new(0), served_copies: Mutex::default() }
     }
 
-    /// Returns a stored chunk, from whichever replica has it.
+    /// Returns a stored chunk, from whichever replica has it. From feature level 5 on the manifest is read only to explain
+    /// a failure, because an audit would otherwise decode it once for each of its chunks.
     pub async fn read_chunk(&self, submission: SubmissionId, stripe: StripeIndex) -> Result<Bytes, ApiError> {
+        let blob = BlobId::for_unlisted_chunk(submission, stripe);
+        let load_error = match self.ledger.read(Ledger::get_feature_level) >= FeatureLevel::V5 {
+            true => match self.replica.load_chunk(blob).await {
+                Ok(data) => return Ok(data),
+                Err(error) => Some(error),
+            },
+            false => None,
+        };
         let chunk = Chunk::find(submission, self.ledger.load_manifest(submission).await?, stripe)?;
-        self.replica.load_chunk(submission, chunk.get_info()).await
+        match load_error {
+            Some(error) => Err(error),
+            None => self.replica.load_chunk(BlobId::for_chunk(submission, chunk.get_summary())).await,
+        }
     }
 
     /// The weights are encoded against `request.held` only if that is retained too.

@@ -77,7 +77,7 @@ impl DurabilityChecker {
     ) -> Result<DurabilityReport, ApiError> {
         let snapshot = self.ledger.read(|ledger| {
             let (plan, placement) = (plan_submission(ledger, submission)?, ledger.get_placement());
-            let stripes = plan.manifest.chunks.iter().map(|chunk| chunk.stripe);
+            let stripes = plan.manifest.iterate_stripes();
             let placements: Vec<_> = stripes.map(|stripe| (stripe, placement.get_stripe(stripe).clone())).collect();
             Some((plan, placement.epoch, placements))
         });
@@ -124,7 +124,7 @@ impl DurabilityChecker {
             let (plan, placement) = (plan_submission(ledger, request.submission)?, ledger.get_placement());
             let is_current = placement.epoch >= request.placement_epoch;
             let mut blobs: Vec<_> =
-                plan.manifest.chunks.iter().map(|chunk| BlobId::for_chunk(plan.id, chunk)).collect();
+                plan.manifest.iterate_chunks().map(|chunk| BlobId::for_chunk(plan.id, chunk)).collect();
             blobs.retain(|blob| placement.get_stripe(blob.stripe).is_held_by(self.replica.peers.node_id));
             is_current.then_some((plan, blobs))
         };

@@ -8,7 +8,8 @@ use moefed_aggregation::ClosingWeights;
 use moefed_blobs::{Catalog, ExpectedBlobs};
 use moefed_ledger::{Ledger, NodeState};
 use moefed_protocol::{
-    ApiError, ErrorCode, Hash, Manifest, ModelLayout, NodeId, NodeSpec, StripeIndex, StripePlacement, SubmissionId,
+    ApiError, ErrorCode, Hash, ManifestSummary, ModelLayout, NodeId, NodeSpec, StripeIndex, StripePlacement,
+    SubmissionId,
 };
 use moefed_store::BlobKey;
 use tokio::sync::watch;
@@ -28,10 +29,10 @@ pub trait LedgerView: Send + Sync {
     /// Returns once every entry that was committed before the call has been applied.
     async fn wait_for_read_barrier(&self) -> Result<u64, ApiError>;
     /// Returns the manifest if the ledger has moved it to the archive and not deleted it.
-    async fn read_archived_manifest(&self, id: SubmissionId) -> Result<Option<Arc<Manifest>>, ApiError>;
+    async fn read_archived_manifest(&self, id: SubmissionId) -> Result<Option<Arc<ManifestSummary>>, ApiError>;
 
     /// Returns a manifest from the state or the archive. The error's code is `Released` if no retry can succeed.
-    async fn load_manifest(&self, id: SubmissionId) -> Result<Arc<Manifest>, ApiError> {
+    async fn load_manifest(&self, id: SubmissionId) -> Result<Arc<ManifestSummary>, ApiError> {
         let mut manifest = None;
         self.read(&mut |ledger| manifest = ledger.get_submission(&id).map(|record| record.manifest.clone()));
         match manifest {
@@ -183,7 +184,7 @@ impl Catalog for LedgerReader {
         })
     }
 
-    async fn load_manifest(&self, submission: SubmissionId) -> Result<Arc<Manifest>, ApiError> {
+    async fn load_manifest(&self, submission: SubmissionId) -> Result<Arc<ManifestSummary>, ApiError> {
         self.0.load_manifest(submission).await
     }
 

@@ -4,6 +4,7 @@
 //! reaches the first as a catalog of expected blobs, and the second as immutable plans.
 
 mod account_check;
+mod chunk_lists;
 mod downloads;
 mod durability;
 mod ledger_view;
@@ -33,6 +34,8 @@ use moefed_rpc::Rpc;
 use moefed_store::{BlobKey, Store, WritePriority};
 use tokio::sync::{mpsc, watch};
 
+use self::chunk_lists::{ChunkLists, FIND_ENTRIES, STORE_ENTRIES};
+pub use self::chunk_lists::{LocalChunkLists, SubmissionKey};
 pub use self::downloads::DownloadRequest;
 use self::downloads::{Downloads, ENCODE_WEIGHTS};
 pub(crate) use self::durability::DurabilityReport;
@@ -48,6 +51,7 @@ use self::version_check::{PROBE_BLOBS, VersionChecker};
 #[derive(Clone)]
 pub struct Shard {
     pub replica: Arc<Replica>,
+    pub chunk_lists: Arc<ChunkLists>,
     pub uploads: Arc<Uploads>,
     pub durability: Arc<DurabilityChecker>,
     pub rounds: Arc<RoundDriver>,
@@ -62,6 +66,7 @@ impl Shard {
     pub fn start(
         resources: &NodeResources,
         store: Store,
+        local_lists: LocalChunkLists,
         view: Arc<dyn LedgerView>,
         rpc: Arc<Rpc>,
         health: watch::Receiver<PeerHealth>,
@@ -76,7 +81,9 @@ impl Shard {
         let (new_weights, new_weights_receiver) = mpsc::unbounded_channel();
         let publisher = Arc::new(Publisher::new(replica.clone(), sums.clone(), new_weights.clone(), closing_weights));
         let replicator = Replicator::new(peers);
+        let chunk_lists = Arc::new(ChunkLists { ledger: ledger.clone(), replica: replica.clone(), local: local_lists });
         let uploads = Uploads {
+            chunk_lists: chunk_lists.clone(),
             ledger: ledger.clone(),
             replica: replica.clone(),
             replicator,
@@ -87,6 +94,7 @@ impl Shard {
         let version_checker = VersionChecker { replica: replica.clone(), progress: Default::default() };
         let shard = Self {
             version_checker: Arc::new(version_checker),
+            chunk_lists,
             uploads: Arc::new(uploads),
             durability: Arc::new(durability),
             downloads: Arc::new(Downloads::new(ledger.clone(), replica.clone(), publisher.clone())),
@@ -96,6 +104,7 @@ impl Shard {
             replica,
         };
         spawn_essential(shard.clone().run_background_tasks());
+        spawn_essential(shard.chunk_lists.clone().run_maintenance());
         spawn_essential(prepare_downloads(shard.downloads.clone(), new_weights_receiver));
         shard.register_handlers(&rpc);
         shard
@@ -160,6 +169,13 @@ impl Shard {
         });
         rpc.register_handler(READ_BLOB, replica, async |replica, payload, _| {
             replica.read_local_blob(BlobId::parse_path(&payload.path_suffix)?).await
+        });
+        rpc.register_handler(STORE_ENTRIES, &self.chunk_lists, async |lists, (key, chunks), _| {
+            lists.local.add_entries(&key, &chunks);
+            Ok(())
+        });
+        rpc.register_handler(FIND_ENTRIES, &self.chunk_lists, async |lists, (id, stripes), _| {
+            Ok(lists.find_local_entries(id, &stripes))
         });
         rpc.register_handler(PROBE_BLOBS, &self.version_checker, async |checker, probe, _| {
             Ok(checker.probe_blobs(probe).await)

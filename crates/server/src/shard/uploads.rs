@@ -1,4 +1,4 @@
-//! Checks a chunk or imported weights against the ledger: on the node that a client sends it to, and on each replica.
+//! Checks a chunk or imported weights against its manifest or the ledger: on the node that a client sends it to, and on each replica.
 //!
 //! A replica stores a blob only after it has applied the entry that expects it. Release would otherwise delete the blob.
 
@@ -9,15 +9,16 @@ use moefed_aggregation::Intake;
 use moefed_blobs::{BlobId, Catalog, Replica, Replicator};
 use moefed_ledger::Ledger;
 use moefed_ledger::plan::plan_submission;
-use moefed_merge::Chunk;
-use moefed_protocol::{ApiError, Hash, StripeIndex, SubmissionId};
+use moefed_protocol::{ApiError, ChunkInfo, Hash, ManifestSummary, StripeIndex, SubmissionId};
 use tokio::sync::mpsc;
 
+use super::chunk_lists::ChunkLists;
 use super::ledger_view::{LedgerReader, create_released_error, find_retained_weights};
 
 pub struct Uploads {
     pub(super) ledger: Arc<LedgerReader>,
     pub(super) replica: Arc<Replica>,
+    pub(super) chunk_lists: Arc<ChunkLists>,
     pub(super) replicator: Replicator,
     pub(super) intake: Arc<Intake>,
     /// Receives the weights that this node has stored during an import.
@@ -39,13 +40,36 @@ impl Uploads {
         stripe: StripeIndex,
         data: Bytes,
     ) -> Result<(), ApiError> {
-        let plan = self.ledger.read(|ledger| plan_submission(ledger, submission));
-        let plan = plan.ok_or_else(|| create_released_error(submission))?;
-        let chunk = *Chunk::find(submission, plan.manifest, stripe)?.get_info();
+        let manifest = self.ledger.read(|ledger| Some(ledger.get_submission(&submission)?.manifest.clone()));
+        let manifest = manifest.ok_or_else(|| create_released_error(submission))?;
+        let chunks = self.find_entries(submission, &manifest, &[stripe]).await?;
+        self.upload_listed_chunk(submission, chunks[0], data).await
+    }
+
+    /// Returns the manifest's entry for each of `stripes`.
+    pub async fn find_entries(
+        &self,
+        submission: SubmissionId,
+        manifest: &ManifestSummary,
+        stripes: &[StripeIndex],
+    ) -> Result<Vec<ChunkInfo>, ApiError> {
+        self.ledger.run_until_released(submission, self.chunk_lists.find_entries(submission, manifest, stripes)).await
+    }
+
+    /// Like [`Self::upload_chunk`], for a result of [`Self::find_entries`].
+    pub async fn upload_listed_chunk(
+        self: &Arc<Self>,
+        submission: SubmissionId,
+        chunk: ChunkInfo,
+        data: Bytes,
+    ) -> Result<(), ApiError> {
+        let feature_level =
+            self.ledger.read(|ledger| ledger.get_submission(&submission).map(|_| ledger.get_feature_level()));
+        let feature_level = feature_level.ok_or_else(|| create_released_error(submission))?;
         let blob = BlobId::for_chunk(submission, &chunk);
         check_length(blob, &data, chunk.length as usize)?;
         // Retryable, so that a site with a later release keeps its spool until the nodes are upgraded.
-        moefed_codec::check_method(&data, plan.feature_level).map_err(|error| {
+        moefed_codec::check_method(&data, feature_level).map_err(|error| {
             ApiError::unavailable(format!("cannot accept {blob} before every node is upgraded: {error}"))
         })?;
         self.ledger.run_until_released(submission, self.replicate_blob(blob, data)).await
@@ -105,6 +129,6 @@ impl Uploads {
             return self.replica.put_blob(blob, data).await;
         }
         let plan = self.ledger.wait_for_entry("the submission", |ledger| plan_submission(ledger, submission)).await?;
-        self.intake.accept_chunk(&plan, blob.stripe, data).await
+        self.intake.accept_chunk(&plan, blob, data).await
     }
 }

@@ -17,7 +17,7 @@ use moefed_protocol::layout::Striping;
 use moefed_protocol::placement::ReplicaMove;
 use moefed_protocol::*;
 use moefed_rpc::{Rpc, build_response};
-use moefed_server::{LedgerView, Shard};
+use moefed_server::{LedgerView, LocalChunkLists, Shard, SubmissionKey};
 use moefed_store::{Store, StoreOptions};
 use moefed_test_cluster::{
     CLUSTER_ID, OPERATOR, build_cluster_spec, build_node_spec, list_node_specs, parse_node_index,
@@ -46,7 +46,7 @@ impl LedgerView for SharedLedger {
         self.applied.subscribe()
     }
 
-    async fn read_archived_manifest(&self, _: SubmissionId) -> Result<Option<Arc<Manifest>>, ApiError> {
+    async fn read_archived_manifest(&self, _: SubmissionId) -> Result<Option<Arc<ManifestSummary>>, ApiError> {
         Ok(None)
     }
 
@@ -71,7 +71,7 @@ impl LedgerView for OutdatedLedger {
         self.state.subscribe_applied()
     }
 
-    async fn read_archived_manifest(&self, _: SubmissionId) -> Result<Option<Arc<Manifest>>, ApiError> {
+    async fn read_archived_manifest(&self, _: SubmissionId) -> Result<Option<Arc<ManifestSummary>>, ApiError> {
         Ok(None)
     }
 
@@ -216,15 +216,17 @@ impl Cluster {
         let node_index = self.stores.len();
         let path = self.directory.path().join(node_index.to_string());
         self.stores.push(Store::open(Arc::new(OsFileSystem), path, StoreOptions::default()).await.unwrap());
-        self.shards.push(self.start_shard(node_index, self.ledger.clone()));
+        self.shards.push(self.start_shard(node_index, self.ledger.clone()).await);
     }
 
     /// Starts a shard on the node's store. It receives the node's requests from then on.
-    pub fn start_shard(&self, node_index: usize, ledger: Arc<dyn LedgerView>) -> Shard {
+    pub async fn start_shard(&self, node_index: usize, ledger: Arc<dyn LedgerView>) -> Shard {
         let (node, store) = (build_node_spec(node_index as u32, 0), self.stores[node_index].clone());
         let endpoint = Arc::new(Endpoint { network: self.network.clone(), node_index });
         let rpc = Rpc::new(CLUSTER_ID, node.id, &node.peer_address, endpoint);
-        let shard = Shard::start(&self.resources, store, ledger, rpc, self.network.health.subscribe());
+        let lists_directory = self.directory.path().join(format!("chunk-lists-{node_index}"));
+        let chunk_lists = LocalChunkLists::open(Arc::new(OsFileSystem), lists_directory).await;
+        let shard = Shard::start(&self.resources, store, chunk_lists, ledger, rpc, self.network.health.subscribe());
         self.network.shards.lock().insert(node_index, shard.clone());
         shard
     }
@@ -314,8 +316,14 @@ impl Cluster {
             unused_tensors: Default::default(),
             training_config_hash: None,
         });
-        self.apply_operation(Operation::BeginSubmission(manifest.clone()));
-        Submission { id: manifest.compute_id(), chunks, manifest, deltas }
+        let id = manifest.compute_id();
+        let key = SubmissionKey { id, site: site.into(), base_version: manifest.base_version };
+        self.shards[0].chunk_lists.distribute_entries(&key, &manifest.chunks);
+        self.apply_operation(Operation::RegisterSubmission {
+            id,
+            manifest: manifest.summarize(FeatureLevel::LATEST).into(),
+        });
+        Submission { id, chunks, manifest, deltas }
     }
 
     pub async fn upload_submission(&self, site: &str, token_count: u32, delta: f32) -> Submission {

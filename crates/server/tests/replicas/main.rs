@@ -141,7 +141,7 @@ async fn replica_behind_the_placement_epoch_does_not_confirm_its_chunks() {
     let mut cluster = Cluster::start(NodeResources::default()).await;
     cluster.isolate_nodes(&[1]);
     let submission = cluster.upload_submission("a", 1, 0.5).await;
-    cluster.start_shard(2, cluster.copy_ledger());
+    cluster.start_shard(2, cluster.copy_ledger()).await;
     assert_eq!(cluster.shards[0].durability.check_submission(submission.id).await.unwrap().missing_stripes, []);
     cluster.add_spare_node().await;
     let error = cluster.shards[0].durability.check_submission(submission.id).await.unwrap_err();
@@ -173,7 +173,7 @@ async fn restarted_replica_releases_nothing_until_its_ledger_is_current() {
     cluster.commit_submission(&submission).await;
     // A repair would hide the deletion.
     cluster.isolate_nodes(&[1, 2]);
-    cluster.start_shard(2, outdated_ledger.clone());
+    cluster.start_shard(2, outdated_ledger.clone()).await;
     let key = BlobKey::Chunk { submission: submission.id, stripe: EXPERT_STRIPE };
     wait_until("node 2 has retried its read barrier", || {
         assert!(cluster.stores[2].contains(&key), "a committed chunk was deleted");
@@ -298,7 +298,7 @@ async fn chunks_that_wait_for_a_base_from_a_peer_block_no_other_stripe() {
     assert!(moefed_codec::requires_base(&submission.chunks[&EXPERT_STRIPE]));
     cluster.set_stalled_reader(Some(2));
     cluster.stores[2].remove(&BlobKey::Weights { stripe: EXPERT_STRIPE, hash: cluster.get_expert_hash() });
-    let restarted = cluster.start_shard(2, cluster.copy_ledger());
+    let restarted = cluster.start_shard(2, cluster.copy_ledger()).await;
     let store_chunk = async |stripe| {
         let data = submission.chunks[&stripe].clone();
         dispatch_request(&restarted, &format!("store/{stripe}/{}/{}", Hash::compute(&data), submission.id), data).await
@@ -319,7 +319,7 @@ async fn download_is_stored_only_if_its_weights_were_not_cached() {
     let hash = cluster.get_expert_hash();
     let key = BlobKey::Weights { stripe: EXPERT_STRIPE, hash };
     wait_until("all replicas publish", || cluster.stores.iter().all(|store| store.contains(&key))).await;
-    let restarted = cluster.start_shard(2, cluster.copy_ledger());
+    let restarted = cluster.start_shard(2, cluster.copy_ledger()).await;
     for shard in [&cluster.shards[1], &restarted] {
         shard.downloads.read_weights(create_request(hash, None)).await.unwrap();
     }

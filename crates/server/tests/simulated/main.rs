@@ -7,6 +7,7 @@ mod backup;
 mod backup_faults;
 mod bad_input;
 mod buffer_memory;
+mod chunk_lists;
 mod close_delay;
 mod damaged_stores;
 mod disk_placement;
