@@ -70,6 +70,7 @@ By the model that ran the whole suite, and read by no other.
 |---|---|
 | `promises`: `check_data_minimization` | Admits the manifest's new, documented `training_config_hash` |
 | `promises`: `training_site.py` | Declares `gate.marker` as sent whole. One record trains each element, which the floors now rightly withhold. The checks are unchanged |
+| `test_unsent_tensors.py`: `test_changed_tensor_is_refused_...`; G15 | The changing cache is declared in `transient_buffers`, and the refused buffer is restored before the accepted round, because both are now refused otherwise. The pattern admits the buffers' new message. G15 must now pass |
 | `disks/test_upgrade.py`, the full disk | New in this release, it asserted what 0.3.1 fails too. That assertion is now the expected failure D4c |
 | `rounds::site_killed_during_its_upload_...` | Unchanged. It stalled for over 50 s in 6 of 24 runs, because a site limited to 20 kbit/s began with a window for 8 Mbit/s. The first window now follows the limit |
 

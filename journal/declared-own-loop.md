@@ -97,4 +97,5 @@ site's choices. Its one conclusion is arithmetic: 40 records alone cannot meet a
 | S20b: any change of the base let a tiny last round shrink carried progress | Fixed. Other sites can have made at most as much of an update as the weights have moved, so that distance is subtracted. It is estimated from 4,096 elements |
 | OD4b: a rebuilt dataset restarted its pass | Fixed. Two datasets are one if their lengths and 8 rows' identifiers agree, or without identifiers their values. Treating equal lengths alone as one would starve two alternating shards. Randomly augmented rows without identifiers cannot be recognized |
 | S19b: training outside the working set is discarded | No fix. Its delta is a correction of an older version, and the site cannot know how much of it others have made without the download that it could not afford. Carrying it [doubled a correction](bugs/bug-S19b-outside-experts-lose-training.md). The receipt and `moefed run` report the share |
-| G15: a changed buffer that no version has is accepted, if it is an integer or not persistent | No fix. A rotary cache, a step counter and a temperature schedule make the same writes as a harmful offset, and [comparing all buffers refused them](bugs/bug-G15-changed-unsaved-buffer-accepted.md). Persistence is the model's only declaration that a buffer is state |
+| G15: a changed buffer that no version has is accepted, if it is an integer or not persistent | [Fixed by a declaration](bugs/bug-G15-changed-unsaved-buffer-accepted.md), because a rotary cache, a step counter and a temperature schedule make the same writes as a harmful offset |
+| An optimizer's hook could write an outdated copy | Fixed. PyTorch runs an optimizer's hooks between the global ones, so their writes passed as the step's. Each optimizer now gets an innermost pair. Distrusting one with hooks would have refused those that clip gradients. A closure had the same fault, so the weights are checked again after it, except for LBFGS, which runs it on trial values |

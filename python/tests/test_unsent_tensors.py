@@ -33,13 +33,15 @@ def test_changed_tensor_is_refused_and_the_round_can_be_repeated(start_cluster):
     cluster, model = start_cluster(create_model(0), "--backbone=frozen"), create_model(1)
     model.register_buffer("absent", torch.zeros(2))
     model.register_buffer("cache", torch.zeros(2), persistent=False)
-    with moefed.torch.Site(cluster.get_site_config(0), model) as site:
+    description = moefed.torch.ModelDescription(transient_buffers=["cache"])
+    with moefed.torch.Site(cluster.get_site_config(0), model, description=description) as site:
         for name, change_model in CHANGES.items():
             training_round = next(site.iterate_rounds())
             run_training_step(model, [0])
             change_model(model)
-            with pytest.raises(moefed.ModelMismatchError, match=f"tensor {name} changed in this round"):
+            with pytest.raises(moefed.ModelMismatchError, match=f"tensor {name} changed"):
                 training_round.submit()
+        model.absent.zero_()
         training_round = next(site.iterate_rounds())
         run_encoder(model.eval())
         model.cache += 1

@@ -108,6 +108,13 @@ def get_unsaved_buffers(module: Module) -> dict[str, Tensor]:
     return {name: it for name, it in module.named_buffers(recurse=False, remove_duplicate=False) if name in names}
 
 
+def enclose_step(optimizer: Any, pre_hook: Callable[..., object], post_hook: Callable[..., None]) -> None:
+    """Make these the last hook before each step of `optimizer`, and the first after it. No handle has the id -1."""
+    optimizer._optimizer_step_pre_hooks[-1], optimizer._optimizer_step_post_hooks[-1] = pre_hook, post_hook
+    optimizer._optimizer_step_pre_hooks.move_to_end(-1)
+    optimizer._optimizer_step_post_hooks.move_to_end(-1, last=False)
+
+
 def get_child(module: Module, name: str) -> Module | None:
     """Unlike `getattr`, it does not look into the module that a wrapper forwards its attributes to."""
     return module._modules.get(name)

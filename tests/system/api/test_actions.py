@@ -3,6 +3,7 @@
 import shutil
 import time
 
+from system.harness import expect_failure
 from system.harness.direct_cluster import DirectCluster
 from system.harness.small_submissions import (
     start_small_cluster,
@@ -37,6 +38,15 @@ def test_private_settings_are_checked_and_stored_at_the_top_level(api_cluster):
     assert update_training_config({"private": {"budget_share": 0.05}, "epochs": 2})[0] == 200
     settings = api_cluster.request_with_retry("GET", "/v1/round")[1]["settings"]
     assert settings["training_config"] == {"budget_share": 0.05, "epochs": 2}
+
+
+def test_misnamed_private_setting_is_refused(api_cluster):
+    settings = api_cluster.request_with_retry("GET", "/v1/round")[1]["settings"]
+    status, _ = api_cluster.execute_action(
+        "update_settings", settings=settings | {"training_config": {"share_budget": 0.05}}
+    )
+    with expect_failure("PS1"):
+        assert status == 400
 
 
 def test_undecodable_training_config_stops_no_node():

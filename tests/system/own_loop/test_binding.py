@@ -4,6 +4,7 @@ import copy
 import dataclasses
 import importlib
 import os
+import re
 from functools import partial
 from typing import NamedTuple
 from unittest.mock import patch
@@ -26,9 +27,9 @@ from system.own_loop.study import (
     Cohort,
     Study,
     add_expert_adapters,
+    assert_same_weights,
     count_tokens,
     create_frozen_head_model,
-    expect_failure_if,
     submit_round,
     train_on_notes,
 )
@@ -185,8 +186,65 @@ def test_uninitialized_buffer_of_a_custom_module_is_refused():
 def test_changed_buffer_that_no_version_has_is_refused(dtype, is_persistent):
     model = OffsetClassifier(dtype, is_persistent)
     is_refused = is_round_refused(Study(MixtureClassifier()), model, lambda: model.offset.add_(3))
-    with expect_failure_if(not (is_persistent and dtype.is_floating_point), "G15"):
-        assert is_refused
+    assert is_refused
+
+
+def test_changed_buffer_is_refused_in_every_round_until_it_is_restored():
+    study, model = Study(MixtureClassifier()), OffsetClassifier()
+    with study.open_site(model) as site:
+        site.load_latest()
+        model.offset += 3
+        for _ in range(2):
+            with study.expect_refusal(moefed.ModelMismatchError, "tensor offset changed"):
+                Cohort().train_model(model, training_round := next(site.iterate_rounds()))
+                training_round.submit()
+        model.offset -= 3
+        Cohort().train_model(model, training_round := next(site.iterate_rounds()))
+        assert training_round.submit().status == "accepted"
+
+
+@pytest.mark.parametrize("initial_values", [None, torch.zeros(2)], ids=["created", "extended"])
+def test_cache_is_accepted_with_the_line_that_its_refusal_prints(initial_values):
+    def extend_cache(module, inputs):
+        module.cache = torch.arange(len(inputs[0]))
+
+    def create_model():
+        model = MixtureClassifier()
+        for expert in model.experts:
+            expert.register_buffer("cache", initial_values, persistent=False)
+            expert.register_forward_pre_hook(extend_cache)
+        return model
+
+    study, declaration = Study(model := MixtureClassifier()), "ModelDescription(transient_buffers=['experts.*.cache'])"
+    expected_weights = Cohort().train_plain_copy(model)
+    with study.expect_refusal(moefed.ModelMismatchError, re.escape(declaration)):
+        submit_round(study, create_model(), Cohort())
+    description = moefed.torch.ModelDescription(transient_buffers=["experts.*.cache"])
+    submit_round(study, create_model(), Cohort(), description=description)
+    assert_same_weights(study.publish_version(), expected_weights)
+
+
+def test_constant_buffers_need_no_declaration():
+    study, model = Study(OffsetClassifier()), OffsetClassifier()
+    model.register_buffer("frequencies", 0.3 ** torch.arange(8), persistent=False)
+    model.register_buffer("rotations", torch.polar(torch.ones(8), torch.arange(8.0)), persistent=False)
+    model.register_buffer("mask", torch.ones(4, 4, dtype=torch.bool).tril(), persistent=False)
+    model.register_buffer("position_ids", torch.arange(8).expand(2, -1), persistent=False)
+    model.register_buffer("adjacency", torch.eye(4).to_sparse(), persistent=False)
+    with study.open_round(model) as training_round:
+        model.bfloat16().float()
+        Cohort().train_model(model, training_round)
+        assert training_round.submit().status == "accepted"
+
+
+def test_dynamic_rotary_frequencies_of_transformers_need_no_declaration():
+    rope_parameters = {"rope_type": "dynamic", "factor": 2.0, "rope_theta": 1e4}
+    model = create_language_model(max_position_embeddings=4, rope_parameters=rope_parameters)
+    frequencies = model.model.rotary_emb.inv_freq.clone()
+    with Study(model, QWEN, PUBLIC).open_round(model) as training_round:
+        train_on_notes(model, training_round, create_notes(64, seed=0))
+        assert not torch.equal(model.model.rotary_emb.inv_freq, frequencies)
+        assert training_round.submit().status == "accepted"
 
 
 @pytest.mark.parametrize(

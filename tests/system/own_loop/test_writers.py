@@ -6,6 +6,7 @@ from functools import partial
 import pytest
 import torch
 from torch.nn.utils import parameters_to_vector
+from torch.optim.optimizer import Optimizer, register_optimizer_step_pre_hook
 
 import moefed
 from system.harness import expect_failure
@@ -271,6 +272,60 @@ def test_outdated_anchor_is_refused():
         assert is_refused
 
 
+def register_global_hook(optimizer, hook):
+    return register_optimizer_step_pre_hook(hook)
+
+
+@pytest.mark.parametrize("is_compiled", [False, True])
+@pytest.mark.parametrize(
+    "register_hook", [Optimizer.register_step_pre_hook, Optimizer.register_step_post_hook, register_global_hook]
+)
+def test_outdated_copy_that_an_optimizer_hook_writes_is_refused(register_hook, is_compiled):
+    """The hook writes in the round's only step."""
+    study, model, cohort = Study(MixtureClassifier()), MixtureClassifier(), Cohort(batch_size=1024)
+    cohort.train_model(model)
+    outdated_weights, optimizer = copy_state(model), torch.optim.SGD(model.parameters(), lr=0.05)
+    if is_compiled:
+        optimizer.step = torch.compile(optimizer.step, backend="eager")
+
+    def restore_weights(*arguments):
+        model.load_state_dict(outdated_weights)
+
+    with (
+        study.expect_write_refusal(),
+        study.open_round(model) as training_round,
+        register_hook(optimizer, restore_weights),
+    ):
+        cohort.train_model(model, training_round, optimizer=optimizer)
+        training_round.submit()
+
+
+@pytest.mark.parametrize("is_keyword", [False, True])
+def test_outdated_copy_that_a_closure_writes_is_refused(is_keyword):
+    """Lightning runs `training_step` in a closure."""
+    study, model, cohort = Study(MixtureClassifier()), MixtureClassifier(), Cohort(batch_size=1024)
+    cohort.train_model(model)
+    outdated_weights, optimizer = copy_state(model), torch.optim.SGD(model.parameters(), lr=0.05)
+
+    def compute_gradients():
+        model.load_state_dict(outdated_weights)
+        cohort.compute_loss(model, cohort.batches[0], training_round).backward()
+
+    with study.expect_write_refusal(), study.open_round(model) as training_round:
+        optimizer.step(closure=compute_gradients) if is_keyword else optimizer.step(compute_gradients)
+        training_round.submit()
+
+
+def train_with_gradient_hooks(model, cohort, training_round):
+    def clip_gradients(*arguments):
+        torch.nn.utils.clip_grad_norm_(model.parameters(), 0.1)
+
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.05)
+    optimizer.register_step_pre_hook(clip_gradients)
+    optimizer.register_step_post_hook(lambda *arguments: optimizer.zero_grad())
+    cohort.train_model(model, training_round, optimizer=optimizer)
+
+
 def train_with_global_momentum(model, cohort, training_round):
     """FedCM adds the last merge's direction to each gradient."""
     current, optimizer = copy_state(model), torch.optim.SGD(model.parameters(), lr=0.05)
@@ -320,6 +375,7 @@ def train_with_inherited_step(model, cohort, training_round):
 
 OPTIMIZER_PROGRAMS = {
     "inherited_step": train_with_inherited_step,
+    "gradient_hooks": train_with_gradient_hooks,
     "proximal_term": train_with_proximal_term,
     "global_momentum": train_with_global_momentum,
     "interleaved_personal_model": partial(train_with_personal_model, True),

@@ -89,7 +89,8 @@ class OwnSite(Site, WithoutPrivateCalls):
             planner = UploadPlanner(client, policy or UploadPolicy())
             floors = client._floors.min_records, client._floors.min_positions
             bind_model(client.layout, *((0, 0) if client.privacy_mode == "differential" else floors))
-            working_copy = WorkingCopy(self._binding, self._site_counter, self._local_state, keep_local)
+            patterns = (description and description.transient_buffers) or ()
+            working_copy = WorkingCopy(self._binding, self._site_counter, self._local_state, keep_local, patterns)
             self._session = OwnSession(client, working_copy, planner, working_set, weights_format)
 
         with ExitStack() as cleanup:

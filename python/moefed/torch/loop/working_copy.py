@@ -1,6 +1,6 @@
 """The caller's model as a working copy of the cluster's weights. Nothing here talks to the cluster."""
 
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import Any
 
 from numpy.typing import NDArray
@@ -14,11 +14,18 @@ Arrays = Mapping[str, NDArray[Any]]
 
 
 class WorkingCopy:
-    def __init__(self, binding: ModelBinding, counter: TokenCounter, local_state: LocalState, keep_local: bool) -> None:
+    def __init__(
+        self,
+        binding: ModelBinding,
+        counter: TokenCounter,
+        local_state: LocalState,
+        keep_local: bool,
+        transient_buffers: Collection[str],
+    ) -> None:
         self.binding = binding
         self.counter = counter
         self.local_state = local_state
-        self.unsent_tensors = UnsentTensors(binding)
+        self.unsent_tensors = UnsentTensors(binding, transient_buffers)
         self.has_diverged = False
         """Makes the next `reset_model` roll the local state back."""
         local_parts = (part for part in binding.layout.frozen.parts if part.role == "local")

@@ -165,12 +165,13 @@ class ModelTensors:
         return {it: self.tensors[it] for it in self._bound_shapes if it not in self.frozen_names} | self._get_factors()
 
     def get_unbound_buffers(self) -> dict[str, Tensor]:
-        """Return the persistent floating-point buffers that the layout lacks."""
-        bound_ids = {id(self.tensors[name]) for name in self._bound_shapes}
+        """Return the dense buffers that no load overwrites, persistent or not."""
+        bound_ids = set(map(id, [*(self.tensors[name] for name in self._bound_shapes), *self._originals.values()]))
+        buffers = {self._remove_wrappers(path): it for path, it in self.model.named_buffers(remove_duplicate=False)}
         return {
-            name: tensor
-            for name, tensor in self.tensors.items()
-            if id(tensor) not in bound_ids and not isinstance(tensor, Parameter) and tensor.is_floating_point()
+            name: it
+            for name, it in (self.tensors | buffers).items()
+            if not (id(it) in bound_ids or isinstance(it, Parameter) or it.is_meta) and it.layout == torch.strided
         }
 
     def has_adapter(self, name: str) -> bool:

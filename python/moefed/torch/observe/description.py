@@ -32,6 +32,8 @@ class ModelDescription:
         position_tables: The shared embeddings and matrices that are sent whole, because no row or column is a word.
         output_layers: The linear layers with a row for each word of a vocabulary. They cannot be trained with floors.
         replica_ranks: The ranks, this one included, that receive the same batches, as with tensor parallelism.
+        transient_buffers: The buffers outside the cluster's model that may change in the own loop, because no
+            evaluation depends on their earlier values: caches, counters and schedules.
         branches, verify: Accepted for descriptions that release 0.3.1 printed. They have no effect.
     """
 
@@ -45,6 +47,7 @@ class ModelDescription:
     position_tables: Collection[str] | None = None
     output_layers: Collection[str] | None = None
     replica_ranks: Collection[int] | None = None
+    transient_buffers: Collection[str] | None = None
     verify: bool = True
 
     def __post_init__(self) -> None:
@@ -56,7 +59,7 @@ class ModelDescription:
             for path, value in mapping.items():
                 if choices is not None and value not in get_args(choices):
                     raise InvalidInputError(f"{name}[{path!r}] is {value!r}, expected one of {get_args(choices)}")
-        for name in ("branches", "position_tables", "output_layers", "replica_ranks"):
+        for name in ("branches", "position_tables", "output_layers", "replica_ranks", "transient_buffers"):
             if isinstance(value := getattr(self, name), str) or not isinstance(value, Collection | None):
                 raise InvalidInputError(f"{name} is {value!r}, expected a list")
 
