@@ -77,7 +77,7 @@ pub async fn collect_round_hashes(plan: &RoundPlan, peers: &Peers) -> Result<Vec
         if let Some(delay) = delay {
             sleep(delay).await;
         }
-        let request = HashRequest { round: plan.round, stripes_to_rebuild };
+        let request = HashRequest { round: plan.round, placement_epoch: plan.placement.epoch, stripes_to_rebuild };
         (node, peers.call_node(node, &REPORT_HASHES, &request).await)
     };
     let nodes: BTreeSet<_> = reports.undecided.values().flat_map(StripePlacement::iterate_holders).collect();
@@ -105,7 +105,7 @@ mod tests {
 
     #[test]
     fn different_hashes_are_disputed_until_a_majority_agrees() {
-        let placement = StripePlacement { replicas: [0, 1, 2].map(NodeId).to_vec(), replica_move: None, epoch: 0 };
+        let placement = StripePlacement::new([0, 1, 2].map(NodeId).to_vec());
         let mut reports = HashReports {
             hashes: vec![Hash::default()],
             undecided: [(STRIPE, placement)].into(),

@@ -37,6 +37,9 @@ const MAX_CONCURRENT_MERGES: usize = 16;
 #[derive(Serialize, Deserialize)]
 pub struct HashRequest {
     pub round: Version,
+    /// The receiver must have applied this epoch. Under an older one it might be about to release the weights.
+    #[serde(default)]
+    pub placement_epoch: u64,
     /// Stripes whose replicas reported different hashes.
     pub stripes_to_rebuild: BTreeSet<StripeIndex>,
 }
@@ -302,7 +305,7 @@ mod tests {
         let replica_move = replica_move
             .map(|(outgoing, incoming)| ReplicaMove { outgoing: NodeId(outgoing), incoming: NodeId(incoming) });
         let placement =
-            StripePlacement { replicas: replicas.iter().copied().map(NodeId).collect(), replica_move, epoch: 0 };
+            StripePlacement { replica_move, ..StripePlacement::new(replicas.iter().copied().map(NodeId).collect()) };
         placement
             .iterate_holders()
             .filter(|node| is_in_leading_majority(&placement, *node))

@@ -70,6 +70,25 @@ pub async fn list_missing_stripes<F: Future<Output = Result<StripeSet, ApiError>
     Ok(confirmations.iterate_missing().collect())
 }
 
+/// Returns the stripes for which every holder that is up has answered by `deadline` that it lacks the blob.
+pub async fn list_absent_stripes<F: Future<Output = Result<StripeSet, ApiError>>>(
+    peers: &Peers,
+    placements: &[(StripeIndex, StripePlacement)],
+    deadline: Instant,
+    list_blobs: impl Fn(NodeId) -> F,
+) -> StripeSet {
+    let mut nodes = BTreeSet::from_iter(placements.iter().flat_map(|(_, placement)| placement.iterate_holders()));
+    nodes.retain(|node| !peers.is_down(*node));
+    let calls = FuturesUnordered::from_iter(nodes.iter().map(|node| list_blobs(*node).map(|result| (*node, result))));
+    let answers: BTreeMap<_, _> = calls.take_until(tokio::time::sleep_until(deadline)).collect().await;
+    let is_absent = |(stripe, placement): &&(StripeIndex, StripePlacement)| {
+        let mut holders = placement.iterate_holders().filter(|node| nodes.contains(node)).peekable();
+        holders.peek().is_some()
+            && holders.all(|node| matches!(answers.get(&node), Some(Ok(stripes)) if !stripes.contains(stripe)))
+    };
+    placements.iter().filter(is_absent).map(|(stripe, _)| *stripe).collect()
+}
+
 async fn wait_for_deadline(deadline: Option<Instant>) {
     match deadline {
         Some(deadline) => tokio::time::sleep_until(deadline).await,

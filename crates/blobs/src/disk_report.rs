@@ -33,6 +33,8 @@ pub struct DiskReport {
     pub has_stalled_write: bool,
     /// The blobs that the node has yet to read for the first time since its start.
     pub unverified_blob_count: u64,
+    /// Those among them that belong to old versions and published rounds. The node is ready without them.
+    pub unverified_history_count: u64,
     /// The missing blobs of old versions and published rounds that every other holder lacks too.
     pub lost_blob_count: u64,
     /// The retained versions whose weights are among those.

@@ -6,15 +6,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use moefed_protocol::{ErrorCode, ManifestSummary, StripeIndex, SubmissionId, Version};
+use moefed_protocol::{ErrorCode, ManifestSummary, NodeId, StripeIndex, StripePlacement, SubmissionId, Version};
 use moefed_store::{StoreUsage, WritePriority, get_record_bytes};
 use tokio::time::Instant;
 
 use crate::blob_id::BlobId;
 use crate::catalog::ExpectedBlobs;
+use crate::peers::Peers;
 use crate::replica::Replica;
 
-/// A scan loads manifests for at most this long, so that they do not delay urgent repairs.
+/// A scan loads manifests for at most this long, and none while critical blobs wait, so that they do not delay repairs.
 const MANIFEST_LOAD_DURATION: Duration = Duration::from_secs(1);
 
 pub(crate) struct MissingBlob {
@@ -24,7 +25,9 @@ pub(crate) struct MissingBlob {
     pub version: Version,
     /// The latest version or an unpublished one needs the blob.
     pub is_urgent: bool,
-    /// This node is only the incoming node of the stripe's move.
+    /// The blob is urgent and lacks redundancy, so the repair rate does not limit its copy.
+    pub is_critical: bool,
+    /// This node is only the incoming node of the stripe's move, or a former substitute.
     pub is_incoming: bool,
 }
 
@@ -36,6 +39,14 @@ impl MissingBlob {
             None => WritePriority::Publication,
         }
     }
+}
+
+fn is_counted(placement: &StripePlacement, node: NodeId) -> bool {
+    placement.replicas.contains(&node) || placement.substitutes.contains(&node)
+}
+
+fn has_down_replica(peers: &Peers, placement: &StripePlacement) -> bool {
+    placement.replicas.iter().any(|node| peers.is_down(*node))
 }
 
 /// The total size of some chunks.
@@ -60,7 +71,7 @@ pub(crate) struct Inventory {
     pub lost_versions: BTreeSet<Version>,
     pub unreadable_blob_count: u64,
     pub unreadable_versions: BTreeSet<Version>,
-    /// The incoming moves whose blobs are all here or lost, each with the epoch that began it.
+    /// The stripes that await this node's report and whose blobs are all here or lost, each with its epoch.
     pub completed_moves: Vec<(StripeIndex, u64)>,
     pub chunk_bytes: BTreeMap<Version, ChunkBytes>,
     pub latest_version: Version,
@@ -106,7 +117,7 @@ impl Scanner {
         }
         let mut inventory = Inventory { corrupt_blob_count, ..self.scan_weights(replica, &expected) };
         self.update_pending_bytes(replica, &expected);
-        self.scan_chunks(replica, &expected, &mut inventory).await;
+        self.scan_chunks(replica, &expected, unfetched_blobs, &mut inventory).await;
         let mut incomplete_stripes = BTreeSet::new();
         for MissingBlob { blob, is_urgent, .. } in &inventory.missing_blobs {
             let versions = expected.versions.iter().filter(|(_, hashes)| hashes[blob.stripe.to_usize()] == blob.hash);
@@ -122,10 +133,10 @@ impl Scanner {
                 inventory.unreadable_blob_count += 1;
             }
         }
+        let node = replica.peers.node_id;
         for (stripe, placement) in expected.placement.iterate_stripes() {
-            let incoming_node = placement.replica_move.map(|replica_move| replica_move.incoming);
             let is_complete = inventory.unscanned_count == 0 && !incomplete_stripes.contains(&stripe);
-            if incoming_node == Some(replica.peers.node_id) && is_complete {
+            if is_complete && placement.awaits_report_of(node) && placement.is_held_by(node) {
                 inventory.completed_moves.push((stripe, placement.epoch));
             }
         }
@@ -139,7 +150,7 @@ impl Scanner {
         let are_weights_complete = self.complete_versions.iter().eq(versions.keys());
         let node = replica.peers.node_id;
         for (stripe, holders) in placement.iterate_stripes().filter(|(_, stripe)| stripe.is_held_by(node)) {
-            let is_incoming = !holders.replicas.contains(&node);
+            let is_incoming = !is_counted(holders, node);
             let length = stripe_bytes[stripe.to_usize()];
             version_bytes += get_record_bytes(length as usize) as u64;
             let mut visited_hashes = BTreeSet::new();
@@ -147,7 +158,17 @@ impl Scanner {
                 let blob = BlobId::for_weights(stripe, hashes[stripe.to_usize()]);
                 if visited_hashes.insert(blob.hash) && !replica.contains_blob(blob) {
                     let is_urgent = blob.hash == latest_hashes[stripe.to_usize()];
-                    missing_blobs.push(MissingBlob { blob, length, version: *version, is_urgent, is_incoming });
+                    // No site has a copy of weights, so a replica does not wait for a failure to fetch them.
+                    let is_critical =
+                        is_urgent && (holders.replicas.contains(&node) || has_down_replica(&replica.peers, holders));
+                    missing_blobs.push(MissingBlob {
+                        blob,
+                        length,
+                        version: *version,
+                        is_urgent,
+                        is_critical,
+                        is_incoming,
+                    });
                 }
             }
         }
@@ -168,10 +189,18 @@ impl Scanner {
             .collect();
     }
 
-    async fn scan_chunks(&mut self, replica: &Replica, expected: &ExpectedBlobs, inventory: &mut Inventory) {
+    async fn scan_chunks(
+        &mut self,
+        replica: &Replica,
+        expected: &ExpectedBlobs,
+        unfetched_blobs: &BTreeSet<BlobId>,
+        inventory: &mut Inventory,
+    ) {
         let known_complete = std::mem::take(&mut self.complete_submissions);
         let known_manifests = std::mem::take(&mut self.incomplete_manifests);
         let load_deadline = Instant::now() + MANIFEST_LOAD_DURATION;
+        let is_fetchable = |missing: &MissingBlob| missing.is_critical && !unfetched_blobs.contains(&missing.blob);
+        let mut has_critical_blob = inventory.missing_blobs.iter().any(is_fetchable);
         let is_held = |stripe| expected.placement.get_stripe(stripe).is_held_by(replica.peers.node_id);
         for &(submission, version) in &expected.submissions {
             let Some(version) = version else { continue };
@@ -179,21 +208,24 @@ impl Scanner {
             if !known_complete.contains_key(&submission) {
                 let manifest = match expected.manifests.get(&submission).or(known_manifests.get(&submission)) {
                     Some(manifest) => Ok(manifest.clone()),
-                    None if Instant::now() >= load_deadline => Err(ErrorCode::Unavailable),
+                    None if has_critical_blob || Instant::now() >= load_deadline => Err(ErrorCode::Unavailable),
                     None => replica.peers.catalog.load_manifest(submission).await.map_err(|error| error.code),
                 };
                 inventory.unscanned_count += u64::from(manifest.as_ref().is_err_and(|code| code.is_retryable()));
                 let Ok(manifest) = manifest else { continue };
                 for chunk in manifest.iterate_chunks().filter(|chunk| is_held(chunk.stripe)) {
                     let (blob, length) = (BlobId::for_chunk(submission, chunk), u64::from(chunk.max_length));
-                    let replicas = &expected.placement.get_stripe(chunk.stripe).replicas;
-                    let is_incoming = !replicas.contains(&replica.peers.node_id);
                     if let Some(stored_length) = replica.store.get_length(&blob.get_key()) {
                         stored_bytes.payload_bytes += stored_length as u64;
                         stored_bytes.record_bytes += get_record_bytes(stored_length) as u64;
                     } else {
                         let is_urgent = version > inventory.latest_version;
-                        inventory.missing_blobs.push(MissingBlob { blob, length, version, is_urgent, is_incoming });
+                        let holders = expected.placement.get_stripe(chunk.stripe);
+                        let is_incoming = !is_counted(holders, replica.peers.node_id);
+                        let is_critical = is_urgent && has_down_replica(&replica.peers, holders);
+                        let missing = MissingBlob { blob, length, version, is_urgent, is_critical, is_incoming };
+                        has_critical_blob |= is_fetchable(&missing);
+                        inventory.missing_blobs.push(missing);
                         self.incomplete_manifests.insert(submission, manifest.clone());
                     }
                 }

@@ -76,16 +76,41 @@ impl Peers {
         })
     }
 
-    /// Returns the first successful `read` from the other holders of a stripe, or the last error.
+    /// Returns an error once `node` has been down at both ends of `duration`.
+    async fn wait_for_outage(&self, node: NodeId, duration: Duration) -> ApiError {
+        loop {
+            self.wait_until_down(&[node].into()).await;
+            tokio::time::sleep(duration).await;
+            if self.is_down(node) {
+                return ApiError::unavailable(format!("node {node} is down"));
+            }
+        }
+    }
+
+    /// Returns the first successful `read` from the other holders of a stripe, or the last error. The holders that are
+    /// down are asked last and briefly, so that a blob which only they have is soon reported as lost.
     pub async fn read_from_any<T, F: Future<Output = Result<T, ApiError>>>(
         &self,
         placement: &StripePlacement,
         read: impl Fn(NodeId) -> F,
     ) -> Result<T, ApiError> {
-        let mut candidates: Vec<_> = placement.iterate_holders().filter(|node| *node != self.node_id).collect();
-        candidates.sort_by_key(|node| (self.is_down(*node), self.health.borrow().slow_nodes.contains(node)));
+        let other_holders = placement.iterate_holders().filter(|node| *node != self.node_id);
+        let (down_nodes, mut up_nodes): (Vec<_>, Vec<_>) = other_holders.partition(|node| self.is_down(*node));
+        up_nodes.sort_by_key(|node| self.health.borrow().slow_nodes.contains(node));
         let hedge_delay = HEDGE_DELAY + 2 * *self.read_duration.lock();
-        let result = run_hedged_attempts(candidates.into_iter().map(|node| vec![read(node)]), hedge_delay).await;
+        let read_until_outage = |node| {
+            let read = read(node);
+            async move {
+                tokio::select! {
+                    biased;
+                    result = read => result,
+                    error = self.wait_for_outage(node, hedge_delay) => Err(error),
+                }
+            }
+        };
+        let groups = up_nodes.into_iter().map(|node| vec![node]).chain([down_nodes]);
+        let attempts = groups.map(|nodes| nodes.into_iter().map(read_until_outage).collect());
+        let result = run_hedged_attempts(attempts, hedge_delay).await;
         let (data, duration, _) =
             result.map_err(|error| error.unwrap_or(ApiError::unavailable("the stripe has no other replica")))?;
         let mut average = self.read_duration.lock();

@@ -1,20 +1,22 @@
 //! Copies the blobs that this node lacks from other replicas, and reports what is still missing.
 //!
-//! A skipped fan-out, a restart, an empty or old disk, bit rot and an incoming move are all the same case here.
+//! A skipped fan-out, a restart, an empty or old disk, bit rot, an incoming move and a substitution are all the same
+//! case here. The latest weights come first, then the chunks of unpublished rounds, then the history.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use moefed_platform::process::generate_random_u64;
 use moefed_protocol::config::NodeResources;
 use moefed_protocol::status::{LostChunk, ShardReport};
 use moefed_protocol::{ApiError, Version};
 use moefed_store::{SpaceReserve, WritePriority};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout_at};
 
 use crate::blob_id::BlobId;
 use crate::disk_report::DiskReport;
@@ -28,7 +30,11 @@ const SCAN_DELAY_PER_MISSING_BLOB: Duration = Duration::from_micros(20);
 /// A batch holds this much time's worth of the repair rate, so that the report and the priorities stay current.
 const BATCH_DURATION: Duration = Duration::from_millis(500);
 const MAX_BATCH_LENGTH: usize = 2048;
+const MAX_CRITICAL_BATCH_BYTES: u64 = 256 << 20;
 const REPAIR_CONCURRENCY: usize = 16;
+/// With chunks of 60 KB and a round trip of 70 ms, this many requests carry 220 MB/s.
+const CRITICAL_CONCURRENCY: usize = 256;
+const MAX_IN_FLIGHT_BYTES: u32 = 32 << 20;
 /// An old blob is lost once every holder has lacked it this long. A transient read error should end sooner.
 const LOSS_DELAY: Duration = Duration::from_secs(5);
 const MAX_REPORTED_LOST_CHUNKS: usize = 100;
@@ -41,11 +47,13 @@ pub trait WeightsSource {
     fn recompute_weights(&self, blob: BlobId, version: Version) -> impl Future<Output = Result<(), ApiError>> + Send;
 }
 
-fn take_batch(backlog: &mut VecDeque<MissingBlob>, bytes_per_second: f64) -> Vec<MissingBlob> {
-    let (mut batch, mut remaining_bytes) =
-        (Vec::new(), (bytes_per_second * BATCH_DURATION.as_secs_f64()).max(1.0) as u64);
-    while let Some(missing) = backlog.pop_front_if(|_| remaining_bytes > 0 && batch.len() < MAX_BATCH_LENGTH) {
-        remaining_bytes = remaining_bytes.saturating_sub(missing.length);
+/// Takes blobs from the front while they are all critical or all not, until they have `max_bytes`.
+fn take_batch(backlog: &mut VecDeque<MissingBlob>, is_critical: bool, max_bytes: u64) -> Vec<MissingBlob> {
+    let (mut batch, mut byte_count) = (Vec::new(), 0);
+    while let Some(missing) = backlog
+        .pop_front_if(|it| it.is_critical == is_critical && byte_count < max_bytes && batch.len() < MAX_BATCH_LENGTH)
+    {
+        byte_count += missing.length;
         batch.push(missing);
     }
     batch
@@ -113,13 +121,15 @@ impl Repairer {
     pub async fn run_repair(&self, source: &impl WeightsSource) {
         let (catalog, mut scanner, mut complete_revisions) = (&self.replica.peers.catalog, Scanner::default(), None);
         let mut rate = RepairRate::new(self.resources.repair_bytes_per_second, Instant::now());
-        let (mut backlog, mut next_scan_at) = (VecDeque::new(), Instant::now());
+        let (mut backlog, mut next_scan_at, mut next_batch_at) = (VecDeque::new(), Instant::now(), Instant::now());
         loop {
             let started_at = Instant::now();
             let uploaded_bytes = self.replica.received_chunk_bytes.load(Ordering::Relaxed);
             let bytes_per_second = rate.update_rate(uploaded_bytes, started_at);
             let revisions = (catalog.get_revision(), self.replica.store.get_revision());
-            if complete_revisions != Some(revisions) && (backlog.is_empty() || started_at >= next_scan_at) {
+            let has_new_placement = catalog.wait_for_placement_change(scanner.placement_epoch).now_or_never().is_some();
+            let is_scan_due = backlog.is_empty() || started_at >= next_scan_at || has_new_placement;
+            if complete_revisions != Some(revisions) && is_scan_due {
                 let unfetched_blobs = self.failure_counts.lock().keys().copied().collect();
                 let mut inventory =
                     scanner.scan_store(&self.replica, &self.list_absent_blobs(), &unfetched_blobs).await;
@@ -132,14 +142,24 @@ impl Repairer {
                 next_scan_at = started_at + SCAN_DELAY_PER_MISSING_BLOB * backlog.len() as u32;
                 self.remove_blobs_without_space(&mut backlog);
             }
-            let repaired_bytes = self.repair_batch(take_batch(&mut backlog, bytes_per_second), source).await;
-            if repaired_bytes == 0 {
-                backlog.clear();
-                let _ = timeout(SCAN_INTERVAL, catalog.wait_for_placement_change(scanner.placement_epoch)).await;
-            } else {
-                let duration = Duration::from_secs_f64(repaired_bytes as f64 / bytes_per_second);
-                sleep(duration.saturating_sub(started_at.elapsed())).await;
+            let critical_batch = take_batch(&mut backlog, true, MAX_CRITICAL_BATCH_BYTES);
+            if self.repair_batch(critical_batch, CRITICAL_CONCURRENCY, source).await > 0 {
+                continue;
             }
+            backlog.retain(|missing| !missing.is_critical);
+            if started_at >= next_batch_at {
+                let max_bytes = (bytes_per_second * BATCH_DURATION.as_secs_f64()).max(1.0) as u64;
+                let batch = take_batch(&mut backlog, false, max_bytes);
+                next_batch_at = match self.repair_batch(batch, REPAIR_CONCURRENCY, source).await {
+                    0 => {
+                        backlog.clear();
+                        started_at
+                    }
+                    repaired_bytes => started_at + Duration::from_secs_f64(repaired_bytes as f64 / bytes_per_second),
+                };
+            }
+            let wake_at = if next_batch_at > started_at { next_batch_at } else { Instant::now() + SCAN_INTERVAL };
+            let _ = timeout_at(wake_at, catalog.wait_for_placement_change(scanner.placement_epoch)).await;
         }
     }
 
@@ -233,17 +253,24 @@ impl Repairer {
 
     fn sort_by_priority(&self, mut missing_blobs: Vec<MissingBlob>) -> VecDeque<MissingBlob> {
         let failure_counts = self.failure_counts.lock();
-        missing_blobs.sort_by_cached_key(|missing| (failure_counts.get(&missing.blob).copied(), !missing.is_urgent));
+        missing_blobs.sort_by_cached_key(|missing| {
+            (!missing.is_critical, failure_counts.get(&missing.blob).copied(), !missing.is_urgent)
+        });
         missing_blobs.into()
     }
 
     /// Returns the bytes repaired.
-    async fn repair_batch(&self, batch: Vec<MissingBlob>, source: &impl WeightsSource) -> u64 {
+    async fn repair_batch(&self, batch: Vec<MissingBlob>, concurrency: usize, source: &impl WeightsSource) -> u64 {
+        let window = &Semaphore::new(MAX_IN_FLIGHT_BYTES as usize);
+        let recomputation_slots = &Semaphore::new(REPAIR_CONCURRENCY);
         let repair = |missing: MissingBlob| async move {
+            let _permit = window.acquire_many(missing.length.min(MAX_IN_FLIGHT_BYTES.into()) as u32).await;
             let priority =
                 if self.has_space_for(&missing) { missing.get_write_priority() } else { WritePriority::Repair };
-            let mut result = self.replica.copy_from_peer(missing.blob, priority).await;
+            let mut result = self.replica.copy_sized_blob(missing.blob, missing.length as usize, priority).await;
             if matches!(result, Err(CopyError::Fetch(_))) && missing.blob.submission.is_none() {
+                // Each recomputation has a temporary sum.
+                let _slot = recomputation_slots.acquire().await;
                 result = source.recompute_weights(missing.blob, missing.version).await.map_err(CopyError::Fetch);
             }
             if matches!(result, Err(CopyError::Fetch(_))) && !missing.is_urgent {
@@ -251,7 +278,7 @@ impl Repairer {
             }
             (missing, result)
         };
-        let mut results = stream::iter(batch).map(repair).buffer_unordered(REPAIR_CONCURRENCY);
+        let mut results = stream::iter(batch).map(repair).buffer_unordered(concurrency);
         let mut repaired_bytes = 0;
         while let Some((missing, result)) = results.next().await {
             match result {

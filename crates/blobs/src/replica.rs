@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 
 use crate::blob_id::BlobId;
 use crate::cache::Cache;
+use crate::fetch_locks::FetchLocks;
 use crate::memory::WorkLimit;
 use crate::peers::{Peers, READ_BLOB};
 use crate::weights::Weights;
@@ -32,6 +33,7 @@ pub struct Replica {
     pub decoding_limit: WorkLimit,
     pub encoding_limit: WorkLimit,
     fetching_limit: WorkLimit,
+    fetch_locks: FetchLocks,
     pub received_chunk_bytes: AtomicU64,
     pub repaired_count: AtomicU64,
     restored_chunks: Mutex<Vec<(SubmissionId, StripeIndex)>>,
@@ -46,6 +48,7 @@ impl Replica {
             decoding_limit: WorkLimit::default(),
             encoding_limit: WorkLimit::default(),
             fetching_limit: WorkLimit::default(),
+            fetch_locks: FetchLocks::default(),
             received_chunk_bytes: AtomicU64::new(0),
             repaired_count: AtomicU64::new(0),
             restored_chunks: Mutex::default(),
@@ -113,12 +116,18 @@ impl Replica {
         if let Some(data) = self.store.get(&blob.get_key()).await {
             return Ok(data);
         }
-        let (blob, data) = self.fetch_blob(blob).await?;
-        if self.peers.catalog.get_placement(blob.stripe).is_held_by(self.peers.node_id) {
-            // A full disk must not block a publication. Repair retries the write and reports the blob as missing.
-            let _ = self.restore_blob(blob, data.clone(), WritePriority::Repair).await;
-        }
-        Ok(data)
+        let fetch = async {
+            if let Some(data) = self.store.get(&blob.get_key()).await {
+                return Ok(data);
+            }
+            let (blob, data) = self.fetch_blob(blob).await?;
+            if self.peers.catalog.get_placement(blob.stripe).is_held_by(self.peers.node_id) {
+                // A full disk must not block a publication. Repair retries the write and reports the blob as missing.
+                let _ = self.restore_blob(blob, data.clone(), WritePriority::Repair).await;
+            }
+            Ok(data)
+        };
+        Box::pin(self.fetch_locks.run_exclusively(blob.get_key(), fetch)).await
     }
 
     /// Reads `blob` from another replica, and returns it with an id that has its hash.
@@ -147,12 +156,24 @@ impl Replica {
 
     /// Does nothing if the store has `blob`.
     pub async fn copy_from_peer(&self, blob: BlobId, priority: WritePriority) -> Result<(), CopyError> {
-        if !self.contains_blob(blob) {
-            let _reservation = self.cache.reserve_bytes(self.peers.catalog.get_stripe_bytes(blob.stripe));
-            let (blob, data) = self.fetch_blob(blob).await.map_err(CopyError::Fetch)?;
-            self.restore_blob(blob, data, priority).await.map_err(CopyError::Store)?;
-        }
-        Ok(())
+        self.copy_sized_blob(blob, self.peers.catalog.get_stripe_bytes(blob.stripe), priority).await
+    }
+
+    pub(crate) async fn copy_sized_blob(
+        &self,
+        blob: BlobId,
+        max_length: usize,
+        priority: WritePriority,
+    ) -> Result<(), CopyError> {
+        let copy = async {
+            if !self.contains_blob(blob) {
+                let _reservation = self.cache.reserve_bytes(max_length);
+                let (blob, data) = self.fetch_blob(blob).await.map_err(CopyError::Fetch)?;
+                self.restore_blob(blob, data, priority).await.map_err(CopyError::Store)?;
+            }
+            Ok(())
+        };
+        self.fetch_locks.run_exclusively(blob.get_key(), copy).await
     }
 
     pub async fn load_weights(&self, stripe: StripeIndex, hash: Hash) -> Result<Weights, ApiError> {

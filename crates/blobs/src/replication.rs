@@ -56,6 +56,16 @@ impl Replicator {
     }
 }
 
+/// The holders that have answered.
+#[derive(Default)]
+struct CopyResults {
+    stored: BTreeSet<NodeId>,
+    failed: BTreeSet<NodeId>,
+    /// The failed ones that have found the blob invalid.
+    rejected: BTreeSet<NodeId>,
+    last_error: Option<ApiError>,
+}
+
 /// The copies of one blob.
 struct Replication {
     replicator: Replicator,
@@ -69,14 +79,21 @@ struct Replication {
 impl Replication {
     async fn send_copies(self, data: Bytes, local_copy: LocalCopy, mut caller: oneshot::Sender<Result<(), ApiError>>) {
         let (own_node, mut local_copy) = (self.replicator.peers.node_id, Some(local_copy));
-        let send_copy = |node| self.send_copy(node, data.clone(), local_copy.take_if(|_| node == own_node));
-        let mut copies = FuturesUnordered::from_iter(self.placement.iterate_holders().map(send_copy));
-        drop((data, local_copy));
-        let result = tokio::select! {
-            biased;
-            result = self.wait_for_majority(&mut copies) => Some(result),
-            () = caller.closed() => None,
+        let (mut copies, mut results) = (FuturesUnordered::new(), CopyResults::default());
+        let (mut placement, mut recipients) = (self.placement.clone(), BTreeSet::new());
+        let result = loop {
+            let new_holders = placement.iterate_holders().filter(|node| recipients.insert(*node));
+            copies.extend(
+                new_holders.map(|node| self.send_copy(node, data.clone(), local_copy.take_if(|_| node == own_node))),
+            );
+            placement = tokio::select! {
+                biased;
+                result = self.wait_for_majority(&placement, &mut copies, &mut results) => break Some(result),
+                () = caller.closed() => break None,
+                placement = self.wait_for_new_placement(placement.epoch) => placement,
+            };
         };
+        drop((data, local_copy));
         match result {
             Some(Ok(outstanding)) => {
                 let _ = caller.send(Ok(()));
@@ -89,27 +106,33 @@ impl Replication {
         while copies.next().await.is_some() {}
     }
 
-    /// Returns once `stored` is a majority of the current placement, as after a move to a failed node is aborted.
-    async fn wait_for_changed_majority(&self, stored: &BTreeSet<NodeId>) {
-        let catalog = &self.replicator.peers.catalog;
-        while !catalog.get_placement(self.blob.stripe).has_majority(|node| stored.contains(&node)) {
+    /// Returns the stripe's placement once it has changed, as when it gets a substitute or its move is aborted.
+    async fn wait_for_new_placement(&self, epoch: u64) -> StripePlacement {
+        loop {
             sleep(PLACEMENT_POLL_INTERVAL).await;
+            let placement = self.replicator.peers.catalog.get_placement(self.blob.stripe);
+            if placement.epoch != epoch {
+                return placement;
+            }
         }
     }
 
     /// Returns the replicas that have yet to answer.
     async fn wait_for_majority(
         &self,
+        placement: &StripePlacement,
         copies: &mut (impl Stream<Item = CopyResult> + Unpin),
+        CopyResults { stored, failed, rejected, last_error }: &mut CopyResults,
     ) -> Result<BTreeSet<NodeId>, ApiError> {
-        let Self { replicator: Replicator { peers, delays, .. }, placement, .. } = self;
-        let (mut stored, mut failed, mut rejected) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
-        let (mut last_error, mut has_timely_peer, mut is_blocked) = (None, false, false);
+        let Replicator { peers, delays, .. } = &self.replicator;
+        if placement.has_majority(|node| stored.contains(&node)) {
+            return Ok(BTreeSet::new());
+        }
+        let (mut has_timely_peer, mut is_blocked) = (false, false);
         loop {
             let copy = tokio::select! {
                 biased;
                 copy = copies.next() => copy,
-                () = self.wait_for_changed_majority(&stored), if placement.replica_move.is_some() => return Ok(BTreeSet::new()),
                 () = sleep_until(self.started_at + MAX_MAJORITY_DURATION + LATE_DELAY), if has_timely_peer && !is_blocked => {
                     is_blocked = true;
                     let holders = placement.iterate_holders().filter(|node| !failed.contains(node) && !peers.is_down(*node));
@@ -137,13 +160,13 @@ impl Replication {
             if placement.has_majority(|node| rejected.contains(&node)) {
                 return Err(error);
             }
-            last_error = Some(error);
+            *last_error = Some(error);
             let may_reject = |node| rejected.contains(&node) || !(failed.contains(&node) || stored.contains(&node));
             if !placement.has_majority(|node| !failed.contains(&node)) && !placement.has_majority(may_reject) {
                 break;
             }
         }
-        let last_error = last_error.expect("all replicas together are a majority");
+        let last_error = last_error.take().expect("all replicas together are a majority");
         let is_healthy = |_, node| !failed.contains(&node);
         let description = peers.catalog.describe_missing_majority(&[self.blob.stripe], &is_healthy);
         let code = if last_error.code.is_retryable() { last_error.code } else { ErrorCode::Unavailable };

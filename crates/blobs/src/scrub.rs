@@ -1,6 +1,7 @@
-//! Reads every stored blob back: at full speed after a start, and then at a limited rate. The store counts those whose
-//! read fails as absent, and repair replaces them.
+//! Reads every stored blob back: at full speed after a start, beginning with those that a round needs, and then at a
+//! limited rate. The store counts those whose read fails as absent, and repair replaces them.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -8,6 +9,8 @@ use futures::{StreamExt, stream};
 use moefed_platform::process::generate_random_u64;
 use moefed_store::{BlobKey, Store};
 use tokio::time::sleep;
+
+use crate::catalog::ExpectedBlobs;
 
 const PAUSE_BETWEEN_PASSES: Duration = Duration::from_secs(10);
 /// Each read is charged at least this much, because its thread wake-ups cost more than hashing a small blob. At the
@@ -23,6 +26,8 @@ pub struct Scrubber {
     store: Store,
     bytes_per_second: u64,
     unverified_count: AtomicU64,
+    /// The blobs of old versions and published rounds at the start. They are read last.
+    history_count: AtomicU64,
 }
 
 /// Weights come first because they live longest: an unused expert's are never rewritten.
@@ -33,11 +38,23 @@ fn list_durable_keys(store: &Store) -> Vec<BlobKey> {
     keys
 }
 
+/// Returns the keys of the latest version and of unpublished submissions, and then the others.
+fn partition_keys(keys: Vec<BlobKey>, expected: &ExpectedBlobs) -> (Vec<BlobKey>, Vec<BlobKey>) {
+    let (latest_version, hashes) = expected.versions.last_key_value().expect("the latest version is retained");
+    let unpublished = expected.submissions.iter().filter(|(_, version)| version.is_none_or(|it| it > *latest_version));
+    let unpublished_ids = BTreeSet::from_iter(unpublished.map(|(id, _)| id));
+    keys.into_iter().partition(|key| match key {
+        BlobKey::Chunk { submission, .. } => unpublished_ids.contains(submission),
+        BlobKey::Weights { stripe, hash } => hashes.get(stripe.to_usize()) == Some(hash),
+        BlobKey::Download { .. } => false,
+    })
+}
+
 impl Scrubber {
     /// With a rate of zero, only damaged blobs are read.
     pub fn new(store: Store, bytes_per_second: u64) -> Self {
         let unverified_count = if bytes_per_second == 0 { 0 } else { store.list_keys().len() as u64 };
-        Self { store, bytes_per_second, unverified_count: unverified_count.into() }
+        Self { store, bytes_per_second, unverified_count: unverified_count.into(), history_count: 0.into() }
     }
 
     /// Returns the number of blobs from before this process that it has yet to read.
@@ -45,8 +62,13 @@ impl Scrubber {
         self.unverified_count.load(Ordering::Relaxed)
     }
 
-    /// Never returns.
-    pub async fn run_scrubs(&self) {
+    /// Returns how many of the unverified blobs neither the latest version nor an unpublished round needs.
+    pub fn get_unverified_history_count(&self) -> u64 {
+        self.history_count.load(Ordering::Relaxed).min(self.get_unverified_count())
+    }
+
+    /// Never returns. `expected` yields the catalog's contents once they are current.
+    pub async fn run_scrubs(&self, expected: impl Future<Output = ExpectedBlobs>) {
         let recover_segments = async {
             let mut delay = RETRY_INTERVAL;
             while !self.store.recover_unreadable_segments().await {
@@ -59,12 +81,17 @@ impl Scrubber {
             biased;
             () = recover_segments => {}
             () = self.retry_damaged_blobs() => {}
-            () = self.run_passes(), if self.bytes_per_second > 0 => {}
+            () = self.run_passes(expected), if self.bytes_per_second > 0 => {}
         }
     }
 
-    async fn run_passes(&self) {
-        self.verify_initial_blobs().await;
+    async fn run_passes(&self, expected: impl Future<Output = ExpectedBlobs>) {
+        let keys = list_durable_keys(&self.store);
+        let (urgent_keys, history_keys) = partition_keys(keys, &expected.await);
+        self.unverified_count.store((urgent_keys.len() + history_keys.len()) as u64, Ordering::Relaxed);
+        self.history_count.store(history_keys.len() as u64, Ordering::Relaxed);
+        self.verify_initial_blobs(urgent_keys).await;
+        self.verify_initial_blobs(history_keys).await;
         loop {
             sleep(PAUSE_BETWEEN_PASSES).await;
             for key in list_durable_keys(&self.store) {
@@ -74,9 +101,7 @@ impl Scrubber {
         }
     }
 
-    async fn verify_initial_blobs(&self) {
-        let keys = list_durable_keys(&self.store);
-        self.unverified_count.store(keys.len() as u64, Ordering::Relaxed);
+    async fn verify_initial_blobs(&self, keys: Vec<BlobKey>) {
         let verify = |key| async move {
             // The blob stays present if its segment could not be opened.
             while self.store.verify_blob(&key).await.is_none() && self.store.contains(&key) {

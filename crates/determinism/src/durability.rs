@@ -1,7 +1,8 @@
 //! Checks P1 on the disks themselves, at the instant at which any node first applies a ledger entry.
 //!
-//! Every committed chunk and every retained version must then survive a power loss of all nodes on a majority of its
-//! stripe's replicas. Repair and the sites' spools would otherwise hide a violation from the clients.
+//! Every committed chunk and every retained version must then survive a power loss of all nodes on two of its stripe's
+//! replicas, substitutes and former substitutes. The check is repeated in each new epoch of the stripe, so it covers
+//! the entries that remove a holder. Repair and the sites' spools would otherwise hide a violation from the clients.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -42,6 +43,15 @@ fn check_ledger(world: &World, state: &mut DurabilityState, ledger: &Ledger) {
     let Some(layout) = ledger.get_layout().filter(|_| ledger.is_open()) else { return };
     state.latest_version = ledger.get_latest_version();
     state.has_node_failed |= ledger.iterate_nodes().any(|node| node.is_failed);
+    for stripe in &ledger.get_placement().stripes {
+        let events = [
+            ("substitute", !stripe.substitutes.is_empty()),
+            ("substitute during a move", !stripe.substitutes.is_empty() && stripe.replica_move.is_some()),
+            ("second substitute", stripe.substitutes.len() > 1),
+            ("former substitute", !stripe.former_substitutes.is_empty()),
+        ];
+        events.iter().filter(|(_, is_reached)| *is_reached).for_each(|(name, _)| world.count_event(name));
+    }
     let committed = ledger.iterate_submissions().filter(|(_, record)| record.round.is_some());
     let chunk_lists = world.request_monitor.chunk_lists.lock();
     let chunks = committed.flat_map(|(id, _)| &chunk_lists[id]);
@@ -54,8 +64,9 @@ fn check_ledger(world: &World, state: &mut DurabilityState, ledger: &Ledger) {
             continue;
         }
         world.count_event("durability check");
+        let lasting_holders = placement.replicas.iter().chain(&placement.substitutes).chain(&placement.former_substitutes);
         let holders: Vec<_> =
-            placement.replicas.iter().filter(|node| holds_blob(world, **node, hash, length)).collect();
+            lasting_holders.filter(|node| holds_blob(world, **node, hash, length)).collect();
         if 2 * holders.len() <= placement.replicas.len() {
             world
                 .report_violation(format!("P1: {kind} {hash:?} of stripe {stripe} is on {holders:?} of {placement:?}"));

@@ -17,7 +17,7 @@ use moefed_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::planner::MovePlan;
+use crate::planner::{MovePlan, SubstitutionPlan};
 use crate::{NodeStorage, SubmissionLookup};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -98,7 +98,8 @@ pub enum Operation {
     /// Replaces [`crate::Ledger::get_silent_nodes`].
     SetSilentNodes(BTreeSet<NodeId>),
     ApplyMovePlan(MovePlan),
-    /// Each stripe comes with the epoch that began its move.
+    ApplySubstitutionPlan(SubstitutionPlan),
+    /// Each stripe comes with the epoch in which its holders allowed [`moefed_protocol::StripePlacement::complete_transition`].
     CompleteMoves(Vec<(StripeIndex, u64)>),
     /// Applies a `CreateCluster` or a `RestoreCluster` at `feature_level`. Without this wrapper they start at level 1.
     Initialize {
@@ -178,6 +179,7 @@ impl RequiredLevel for Operation {
             Self::SetSilentNodes(_) => FeatureLevel::V5,
             Self::SetNodeFailed { node, is_failed } => combine_levels!(V1, node, is_failed),
             Self::ApplyMovePlan(MovePlan { placement_epoch, changes }) => combine_levels!(V1, placement_epoch, changes),
+            Self::ApplySubstitutionPlan(_) => FeatureLevel::V5,
             Self::CompleteMoves(moves) => combine_levels!(V1, moves),
             Self::Initialize { feature_level, operation } => combine_levels!(V2, operation).max(*feature_level),
             Self::CheckToken { token_hash: _, operation } => combine_levels!(V4, operation),

@@ -1,4 +1,4 @@
-//! The cluster's nodes, and the entries that move replicas between nodes.
+//! The cluster's nodes, and the entries that move replicas between nodes or substitute them.
 //!
 //! A stripe has at most one move at a time, and every change to a stripe gives it a new epoch. A node leaves the
 //! ledger only when it holds no stripe, and its id is never used again.
@@ -7,7 +7,7 @@ use moefed_protocol::limits::validate_name;
 use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, NodeId, NodeSpec, StripeIndex, is_default, quote_excerpt};
 use serde::{Deserialize, Serialize};
 
-use crate::planner::MovePlan;
+use crate::planner::{MovePlan, SubstitutionPlan};
 use crate::state::create_conflict;
 use crate::{Ledger, NodeStorage, Outcome, Response};
 
@@ -168,17 +168,30 @@ impl Ledger {
         Ok(Outcome::Applied)
     }
 
+    pub(crate) fn apply_substitution_plan(&mut self, plan: &SubstitutionPlan) -> Response {
+        let mut substitutes = plan.changes.iter().flat_map(|(substitution, _)| &substitution.substitutes);
+        if plan.placement_epoch != self.placement.epoch || !substitutes.all(|node| self.nodes.contains_key(node)) {
+            return Ok(Outcome::PlacementChanged);
+        }
+        self.placement.epoch += 1;
+        for (substitution, stripes) in &plan.changes {
+            for stripe in stripes {
+                let stripe = &mut self.placement.stripes[stripe.to_usize()];
+                substitution.apply_to(stripe);
+                stripe.epoch = self.placement.epoch;
+            }
+        }
+        self.remove_empty_nodes();
+        Ok(Outcome::Applied)
+    }
+
     pub(crate) fn complete_moves(&mut self, moves: &[(StripeIndex, u64)]) -> Response {
         let next_epoch = self.placement.epoch + 1;
         for (stripe, move_epoch) in moves {
             let stripe = self.placement.stripes.get_mut(stripe.to_usize()).filter(|stripe| stripe.epoch == *move_epoch);
-            if let Some(stripe) = stripe
-                && let Some(replica_move) = stripe.replica_move.take()
+            if let Some(stripe) = stripe.filter(|stripe| stripe.replica_move.is_some() || stripe.has_any_substitutes())
             {
-                match stripe.replicas.iter_mut().find(|node| **node == replica_move.outgoing) {
-                    Some(node) => *node = replica_move.incoming,
-                    None => stripe.replicas.push(replica_move.incoming),
-                }
+                stripe.complete_transition();
                 stripe.epoch = next_epoch;
                 self.placement.epoch = next_epoch;
             }

@@ -42,5 +42,5 @@ fn assign_replicas(ring: &mut Vec<RingEntry>) -> StripePlacement {
     let mut replicas: Vec<_> = chosen.iter().map(|entry| entry.spec.id).collect();
     replicas.rotate_left(leader_index);
     ring.append(&mut chosen);
-    StripePlacement { replicas, replica_move: None, epoch: 0 }
+    StripePlacement::new(replicas)
 }

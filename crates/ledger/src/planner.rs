@@ -6,6 +6,7 @@
 //! exceeds the incoming node's declared storage, and a node without space for its stripes gives some away.
 
 mod budget;
+mod substitutes;
 
 use std::cmp::{Ordering, Reverse};
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +18,7 @@ use moefed_protocol::{Capacity, ModelLayout, NodeId, Placement, StripeIndex, Str
 use serde::{Deserialize, Serialize};
 
 use self::budget::{MoveNeed, StorageBudget};
+pub use self::substitutes::{Substitution, SubstitutionPlan};
 use crate::placement::count_zone_peers;
 use crate::{Ledger, NodeRecord};
 
@@ -149,7 +151,9 @@ impl Planner {
                 if let Some(ReplicaMove { incoming, .. }) = stripe.replica_move {
                     let is_aborted = budget.abort_move_without_space(*index, incoming) || self.is_move_obsolete(stripe);
                     changes.extend(is_aborted.then_some((*index, None)));
-                } else if let Some(replica_move) = self.choose_move(*index, &context, &budget) {
+                } else if let Some(replica_move) = self.choose_move(*index, &context, &budget)
+                    && self.keeps_majority(stripe, replica_move)
+                {
                     budget.record_move(*index, replica_move);
                     for loads in [&mut context.group_loads, &mut context.prefix_loads, &mut context.total_loads] {
                         loads.apply_move(replica_move);
@@ -163,6 +167,12 @@ impl Planner {
 
     fn is_up(&self, node: NodeId) -> bool {
         self.capacities.contains_key(&node) && !self.nodes[&node].is_failed
+    }
+
+    /// Returns false if the stripe's substitutes are a majority only together with the outgoing node.
+    fn keeps_majority(&self, stripe: &StripePlacement, replica_move: ReplicaMove) -> bool {
+        let has_majority = |stripe: &StripePlacement| stripe.has_majority(|node| self.is_up(node));
+        !has_majority(stripe) || has_majority(&StripePlacement { replica_move: Some(replica_move), ..stripe.clone() })
     }
 
     /// Returns whether some replicas are up, and `node` can fetch from none of them.
@@ -211,7 +221,7 @@ impl Planner {
             };
             record.is_eligible()
                 && may_return
-                && !stripe.is_held_by(*node)
+                && !stripe.replicas.contains(node)
                 && budget.can_hold_stripe(*node, index, MoveNeed::Required)
         })
     }
@@ -231,7 +241,7 @@ impl Planner {
         let is_urgent = self.nodes[&outgoing].is_failed || self.list_blocking_replicas(stripe).contains(&outgoing);
         let is_candidate = |node: &NodeId| {
             self.nodes[node].is_eligible()
-                && !stripe.is_held_by(*node)
+                && !stripe.replicas.contains(node)
                 && !(self.is_up(*node) && self.is_unreachable_from(stripe, *node))
         };
         let count_conflicts =
@@ -261,14 +271,15 @@ impl Planner {
         let is_target = |node: &NodeId| {
             self.nodes[node].is_eligible()
                 && self.is_up(*node)
-                && !stripe.is_held_by(*node)
+                && !stripe.replicas.contains(node)
                 && !self.is_unreachable_from(stripe, *node)
         };
         let targets = self.nodes.keys().copied().filter(is_target);
         let create_moves = |outgoing: NodeId| targets.clone().map(move |incoming| ReplicaMove { outgoing, incoming });
         let get_rank = |replica_move: &ReplicaMove| {
             let differences = (group_loads.get_difference(*replica_move), total_loads.get_difference(*replica_move));
-            (self.count_added_zone_conflicts(stripe, *replica_move), Reverse(differences))
+            let is_substitute = stripe.is_held_by(replica_move.incoming);
+            (self.count_added_zone_conflicts(stripe, *replica_move), !is_substitute, Reverse(differences))
         };
         if stripe.replicas.len() < REPLICA_COUNT
             && let Some(incoming) = targets
@@ -329,7 +340,7 @@ impl Planner {
         // Any expert may become hot. So balancing moves a stripe only to a node with relatively fewer of that expert's,
         // and evens every prefix of the groups, which spreads the moves over all experts.
         let is_improvement = |replica_move: &ReplicaMove| {
-            let (added_conflicts, Reverse((group_difference, _))) = get_rank(replica_move);
+            let (added_conflicts, _, Reverse((group_difference, _))) = get_rank(replica_move);
             let is_balancing = added_conflicts == 0
                 && group_difference > 0
                 && [prefix_loads, total_loads].iter().all(|loads| loads.is_more_even_after(*replica_move))

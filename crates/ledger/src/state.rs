@@ -199,6 +199,7 @@ impl Ledger {
             Operation::SetSilentNodes(nodes) => self.set_silent_nodes(nodes),
             Operation::SetNodeFailed { node, is_failed } => self.set_node_failed(node, is_failed),
             Operation::ApplyMovePlan(plan) => self.apply_move_plan(plan),
+            Operation::ApplySubstitutionPlan(plan) => self.apply_substitution_plan(&plan),
             Operation::CompleteMoves(moves) => self.complete_moves(&moves),
             Operation::CheckToken { token_hash, operation } => {
                 self.authenticate_token(&token_hash)?;

@@ -1,4 +1,7 @@
 //! Which nodes hold each stripe, and what counts as a majority of them.
+//!
+//! Invariant: every committed chunk and retained version is durable on as many of its stripe's replicas, substitutes and
+//! former substitutes as make a majority of the replicas. journal/substitutes.md has the argument.
 
 use std::ops::RangeInclusive;
 
@@ -51,42 +54,114 @@ impl TryFrom<u32> for Capacity {
 }
 
 /// The replacement of one replica, from the entry that begins it until the entry that completes it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 pub struct ReplicaMove {
     pub outgoing: NodeId,
     pub incoming: NodeId,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 pub struct StripePlacement {
     /// The first replica that is up leads the stripe.
     pub replicas: Vec<NodeId>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replica_move: Option<ReplicaMove>,
+    /// From feature level 5 on: further nodes that count toward a majority, although they may lack older blobs. Sorted.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub substitutes: Vec<NodeId>,
+    /// These no longer count, and hold the stripe until the other holders have all of its blobs. Sorted.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former_substitutes: Vec<NodeId>,
     /// The placement epoch in which this stripe last changed.
     pub epoch: u64,
 }
 
 impl StripePlacement {
-    /// Yields the replicas, then the incoming node of a move.
+    pub fn new(replicas: Vec<NodeId>) -> Self {
+        Self { replicas, ..Self::default() }
+    }
+
+    /// Yields the holders that an abort of the move leaves: the replicas, the substitutes and the former substitutes.
+    pub fn iterate_lasting_holders(&self) -> impl Iterator<Item = NodeId> + Clone {
+        self.replicas.iter().chain(&self.substitutes).chain(&self.former_substitutes).copied()
+    }
+
+    /// Yields each node that stores the stripe once, beginning with the replicas.
     pub fn iterate_holders(&self) -> impl Iterator<Item = NodeId> + Clone {
-        self.replicas.iter().copied().chain(self.replica_move.map(|replica_move| replica_move.incoming))
+        let incoming = self.replica_move.map(|replica_move| replica_move.incoming);
+        let is_listed = |node: &NodeId| self.substitutes.contains(node) || self.former_substitutes.contains(node);
+        self.iterate_lasting_holders().chain(incoming.filter(|node| !is_listed(node)))
     }
 
     pub fn is_held_by(&self, node: NodeId) -> bool {
         self.iterate_holders().any(|holder| holder == node)
     }
 
-    /// Returns whether `predicate` holds for a majority of the replicas and, during a move, of the new set too.
+    pub fn has_any_substitutes(&self) -> bool {
+        !(self.substitutes.is_empty() && self.former_substitutes.is_empty())
+    }
+
+    fn is_majority(&self, nodes: impl Iterator<Item = NodeId>, predicate: impl Fn(NodeId) -> bool) -> bool {
+        2 * nodes.filter(|node| predicate(*node)).count() > self.replicas.len()
+    }
+
+    /// Yields the nodes that hold the stripe after [`Self::complete_transition`] and after an abort of its move.
+    fn iterate_staying_nodes(&self) -> impl Iterator<Item = NodeId> {
+        let is_outgoing = |node: &NodeId| self.replica_move.is_some_and(|it| it.outgoing == *node);
+        self.replicas.iter().copied().filter(move |node| !is_outgoing(node)).chain(self.substitutes.iter().copied())
+    }
+
+    /// Returns whether `predicate` holds for a majority of the replicas and, during a move, of the new set too, or for
+    /// as many of the substitutes and the replicas that stay.
     pub fn has_majority(&self, predicate: impl Fn(NodeId) -> bool) -> bool {
         let has_majority_after = |replica_move: Option<ReplicaMove>| {
             let members = self.replicas.iter().map(|node| match replica_move {
                 Some(ReplicaMove { outgoing, incoming }) if outgoing == *node => incoming,
                 _ => *node,
             });
-            2 * members.filter(|node| predicate(*node)).count() > self.replicas.len()
+            self.is_majority(members, &predicate)
         };
-        has_majority_after(None) && has_majority_after(self.replica_move)
+        (has_majority_after(None) && has_majority_after(self.replica_move))
+            || (!self.substitutes.is_empty() && self.is_majority(self.iterate_staying_nodes(), &predicate))
+    }
+
+    /// The current substitutes that `substitutes` omits become former substitutes.
+    pub fn set_substitutes(&mut self, substitutes: Vec<NodeId>) {
+        self.former_substitutes.extend(std::mem::replace(&mut self.substitutes, substitutes));
+        self.former_substitutes.retain(|node| !self.substitutes.contains(node));
+        self.former_substitutes.sort_unstable();
+    }
+
+    /// Returns whether [`Self::can_complete_transition`] depends on `node`, which holds the stripe.
+    pub fn awaits_report_of(&self, node: NodeId) -> bool {
+        self.has_any_substitutes() || self.replica_move.is_some_and(|replica_move| replica_move.incoming == node)
+    }
+
+    /// `is_complete` holds for the nodes that have found all of the stripe's blobs in their stores in this epoch.
+    pub fn can_complete_transition(&self, is_complete: impl Fn(NodeId) -> bool) -> bool {
+        let incoming = self.replica_move.map(|replica_move| replica_move.incoming);
+        let remaining_nodes = self.iterate_staying_nodes().filter(|node| Some(*node) != incoming).chain(incoming);
+        let has_complete_majority = self.is_majority(remaining_nodes, &is_complete);
+        match incoming {
+            Some(incoming) => is_complete(incoming) && (has_complete_majority || !self.has_any_substitutes()),
+            None if !self.former_substitutes.is_empty() => has_complete_majority,
+            None => !self.substitutes.is_empty() && self.replicas.iter().all(|node| is_complete(*node)),
+        }
+    }
+
+    /// Completes the move and removes the former substitutes. Without either, the substitutes become former ones.
+    pub fn complete_transition(&mut self) {
+        if self.replica_move.is_none() && self.former_substitutes.is_empty() {
+            return self.set_substitutes(Vec::new());
+        }
+        self.former_substitutes.clear();
+        if let Some(ReplicaMove { outgoing, incoming }) = self.replica_move.take() {
+            self.substitutes.retain(|node| *node != incoming);
+            match self.replicas.iter_mut().find(|node| **node == outgoing) {
+                Some(node) => *node = incoming,
+                None => self.replicas.push(incoming),
+            }
+        }
     }
 }
 
@@ -114,7 +189,7 @@ mod tests {
 
     #[test]
     fn move_requires_a_majority_of_the_old_and_of_the_new_set() {
-        let mut placement = StripePlacement { replicas: [0, 1, 2].map(NodeId).to_vec(), replica_move: None, epoch: 0 };
+        let mut placement = StripePlacement::new([0, 1, 2].map(NodeId).to_vec());
         let has_majority =
             |placement: &StripePlacement, nodes: &[u32]| placement.has_majority(|node| nodes.contains(&node.0));
         assert!(has_majority(&placement, &[0, 2]));

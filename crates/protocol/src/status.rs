@@ -25,7 +25,7 @@ pub struct ShardReport {
     pub missing_blob_count: u64,
     /// At most 100.
     pub lost_chunks: Vec<LostChunk>,
-    /// Stripes that are moving to this node and are complete on it, each with the epoch that began the move.
+    /// The stripes that are complete on this node, of those that move to it or have substitutes, each with its epoch.
     pub completed_moves: Vec<(StripeIndex, u64)>,
     /// The replicas that currently store most chunks from this node long after the majority has.
     pub late_replicas: BTreeSet<NodeId>,
@@ -72,6 +72,9 @@ pub struct StripeStatus {
     /// Absent if every replica is down.
     pub leader: Option<String>,
     pub replicas: Vec<String>,
+    /// The nodes that count toward a majority in place of replicas that have been unavailable.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub substitutes: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -113,7 +113,7 @@ impl Probe {
             && consensus.has_settled_role
             && self.report.can_write()
             && has_all_blobs
-            && disk.unverified_blob_count == 0
+            && disk.unverified_blob_count <= disk.unverified_history_count
     }
 }
 
@@ -158,6 +158,7 @@ impl NodeProbes {
         StripeStatus {
             leader: leader.map(|node| self.get_name(*node)),
             replicas: placement.replicas.iter().map(|node| self.get_name(*node)).collect(),
+            substitutes: placement.substitutes.iter().map(|node| self.get_name(*node)).collect(),
         }
     }
 }

@@ -70,6 +70,7 @@ pub(crate) fn list_problems(
         problems.extend(certificates.filter_map(|certificate| certificate.format_warning(&node.name)));
     }
     problems.extend(describe_voter_change(ledger, probes, voters));
+    problems.extend(describe_substitutes(ledger, probes));
     problems.extend(describe_placement(ledger, probes));
     problems.extend(describe_lost_history(probes));
     problems.extend(describe_unreadable_history(probes));
@@ -371,6 +372,18 @@ fn describe_lost_history(probes: &NodeProbes) -> Option<String> {
     let has_lost_blobs = probes.iterate_probes().any(|(_, probe)| probe.report.disk.lost_blob_count > 0);
     has_lost_blobs.then(|| {
         format!("Old data is damaged on every replica, so {effect}. Rounds go on (runbook MoefedCorruptData).")
+    })
+}
+
+fn describe_substitutes(ledger: &Ledger, probes: &NodeProbes) -> Option<String> {
+    let stripes = ledger.get_placement().stripes.iter().filter(|stripe| stripe.has_any_substitutes());
+    let nodes = stripes.clone().flat_map(|stripe| stripe.substitutes.iter().chain(&stripe.former_substitutes));
+    let names = format_list(BTreeSet::from_iter(nodes).into_iter().map(|node| probes.get_name(*node)));
+    (!names.is_empty()).then(|| {
+        format!(
+            "{} stripes have substitutes on {names}, until their replicas have caught up or are replaced.",
+            stripes.count()
+        )
     })
 }
 

@@ -80,8 +80,7 @@ mod tests {
 
     /// Advances `slow_nodes` by one tick in a cluster of two replica sets, and returns the slow nodes.
     fn advance_tick(slow_nodes: &mut SlowNodes, late_replicas: &[u32]) -> Vec<u32> {
-        let create_stripe =
-            |nodes: [u32; 3]| StripePlacement { replicas: nodes.map(NodeId).to_vec(), replica_move: None, epoch: 0 };
+        let create_stripe = |nodes: [u32; 3]| StripePlacement::new(nodes.map(NodeId).to_vec());
         let stripes = [[0, 1, 2], [3, 4, 5]].map(create_stripe);
         *slow_nodes = slow_nodes.compute_next(late_replicas.iter().copied().map(NodeId), &stripes);
         slow_nodes.nodes.iter().map(|node| node.0).collect()

@@ -1,6 +1,6 @@
 //! The disk space of each node during one plan. It follows from the ledger's account and the declared storage alone.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use moefed_protocol::placement::ReplicaMove;
 use moefed_protocol::{NodeId, StripeIndex};
@@ -38,6 +38,8 @@ struct NodeBudget {
 pub(super) struct StorageBudget {
     nodes: BTreeMap<NodeId, NodeBudget>,
     stripes: Vec<StripeBytes>,
+    /// The substitutes and former substitutes, to which a move adds no bytes.
+    substitutes: BTreeSet<(StripeIndex, NodeId)>,
 }
 
 impl StripeBytes {
@@ -62,19 +64,27 @@ impl StorageBudget {
         let nodes = ledger.nodes.iter();
         let nodes =
             nodes.filter_map(|(node, record)| Some((*node, NodeBudget { storage: record.storage?, held, remaining })));
-        let mut budget = Self { nodes: nodes.collect(), stripes: ledger.list_stripe_bytes() };
+        let mut budget =
+            Self { nodes: nodes.collect(), stripes: ledger.list_stripe_bytes(), substitutes: BTreeSet::new() };
         for (index, stripe) in ledger.placement.iterate_stripes() {
             stripe.replicas.iter().for_each(|node| budget.update_node(*node, index, u64::saturating_add));
+            let substitutes = stripe.substitutes.iter().chain(&stripe.former_substitutes);
+            substitutes.for_each(|node| budget.record_substitute(index, *node));
             stripe.replica_move.into_iter().for_each(|replica_move| budget.record_move(index, replica_move));
         }
         budget
     }
 
     fn update_node(&mut self, node: NodeId, stripe: StripeIndex, operation: fn(u64, u64) -> u64) {
-        if let Some(budget) = self.nodes.get_mut(&node) {
+        if let Some(budget) = self.nodes.get_mut(&node).filter(|_| !self.substitutes.contains(&(stripe, node))) {
             budget.held = budget.held.combine(self.stripes[stripe.to_usize()], operation);
             budget.remaining = budget.remaining.combine(self.stripes[stripe.to_usize()], operation);
         }
+    }
+
+    pub fn record_substitute(&mut self, stripe: StripeIndex, node: NodeId) {
+        self.update_node(node, stripe, u64::saturating_add);
+        self.substitutes.insert((stripe, node));
     }
 
     pub fn record_move(&mut self, stripe: StripeIndex, ReplicaMove { outgoing, incoming }: ReplicaMove) {
@@ -96,7 +106,10 @@ impl StorageBudget {
 
     pub fn can_hold_stripe(&self, node: NodeId, stripe: StripeIndex, need: MoveNeed) -> bool {
         self.nodes.get(&node).is_none_or(|budget| {
-            let bytes = budget.held.combine(self.stripes[stripe.to_usize()], u64::saturating_add);
+            let bytes = match self.substitutes.contains(&(stripe, node)) {
+                true => budget.held,
+                false => budget.held.combine(self.stripes[stripe.to_usize()], u64::saturating_add),
+            };
             let required_bytes = match need {
                 MoveNeed::Optional => bytes.count_next_round_bytes() + bytes.current / HEADROOM_DIVISOR,
                 MoveNeed::Required => bytes.current + bytes.round,

@@ -165,12 +165,10 @@ impl Ledger {
         let mut indexes = BTreeMap::new();
         (account.basis, account.sets) = (self.get_storage_basis(), Vec::new());
         let find_set_index = |stripe: &StripePlacement| {
-            let mut replicas = stripe.replicas.clone();
-            replicas.sort_unstable();
-            let key =
-                (replicas, stripe.replica_move.map(|replica_move| (replica_move.outgoing, replica_move.incoming)));
-            *indexes.entry(key).or_insert_with_key(|(replicas, _)| {
-                account.sets.push(StripePlacement { replicas: replicas.clone(), epoch: 0, ..*stripe });
+            let mut set = StripePlacement { epoch: 0, ..stripe.clone() };
+            set.replicas.sort_unstable();
+            *indexes.entry(set).or_insert_with_key(|set| {
+                account.sets.push(set.clone());
                 account.sets.len() - 1
             })
         };

@@ -28,6 +28,7 @@ use crate::node::NodeContext;
 use crate::response_cache::{create_json_response, encode_json};
 use crate::shard::DownloadRequest;
 
+const LOST_CHUNK_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_WAIT_MS: u64 = 60_000;
 /// A hash in a version's manifest, with its quotes and comma.
 const JSON_HASH_BYTES: usize = 2 * size_of::<Hash>() + 3;
@@ -53,7 +54,11 @@ pub(super) async fn get_cluster(caller: Caller<AnyRole>, State(context): State<N
                 })
                 .collect(),
             placement_epoch: placement.epoch,
-            stripe_replicas: placement.stripes.iter().map(|stripe| stripe.replicas.clone()).collect(),
+            stripe_replicas: placement
+                .stripes
+                .iter()
+                .map(|stripe| [&stripe.replicas[..], &stripe.substitutes].concat())
+                .collect(),
         })
     }))
 }
@@ -89,6 +94,23 @@ pub(super) struct WaitQuery {
     wait_ms: Option<u64>,
 }
 
+/// Returns once the cluster begins to report lost chunks, or while it lists one of `site`. A site checks its spool
+/// between its polls, and the round waits for that.
+async fn wait_for_lost_chunks(context: &NodeContext, site: &str) {
+    let had_lost_chunks = !context.view.get_current().lost_chunks.is_empty();
+    loop {
+        tokio::time::sleep(LOST_CHUNK_CHECK_INTERVAL).await;
+        let view = context.view.get_current();
+        let has_own_chunk = |ledger: &Ledger| {
+            let mut records = view.lost_chunks.iter().filter_map(|chunk| ledger.get_submission(&chunk.submission_id));
+            records.any(|record| record.manifest.site == site)
+        };
+        if !view.lost_chunks.is_empty() && (!had_lost_chunks || context.ledger.read(has_own_chunk)) {
+            return;
+        }
+    }
+}
+
 impl WaitQuery {
     async fn wait_for_version(
         &self,
@@ -97,7 +119,11 @@ impl WaitQuery {
         requested: Option<Version>,
     ) -> Result<(), ApiError> {
         let max_wait = Duration::from_millis(self.wait_ms.unwrap_or(0).min(MAX_WAIT_MS));
-        context.ledger.wait_for_version(self.min_version.max(requested).unwrap_or_default(), max_wait).await?;
+        tokio::select! {
+            biased;
+            result = context.ledger.wait_for_version(self.min_version.max(requested).unwrap_or_default(), max_wait) => result?,
+            () = wait_for_lost_chunks(context, &caller.name), if caller.is_site() => drop(context.ledger.wait_for_barrier().await?),
+        }
         // A client that does not know `final_version` would repeat the poll for ever, so it gets an error.
         match context.ledger.read(Ledger::get_final_version) {
             Some(version) if caller.feature_level < FeatureLevel::V3 && self.min_version > Some(version) => {

@@ -168,9 +168,10 @@ impl<'a> Submission<'a> {
         if view.lost_chunks.is_empty() || receipt.round <= Some(self.context.ledger.read(Ledger::get_latest_version)) {
             return Vec::new();
         }
-        let deadline = Some(Instant::now() + RESUME_CHECK_DURATION);
-        let report = Box::pin(self.context.shard.durability.check_submission_until(self.id, deadline)).await;
-        report.map_or_else(|_| view.list_lost_stripes(self.id), |report| report.missing_stripes)
+        let deadline = Instant::now() + RESUME_CHECK_DURATION;
+        let mut stripes = Box::pin(self.context.shard.durability.list_absent_stripes(self.id, deadline)).await;
+        stripes.extend(view.list_lost_stripes(self.id));
+        stripes.into_iter().collect()
     }
 
     async fn build_state(&self, progress: Progress) -> SubmissionState {

@@ -61,6 +61,17 @@ fn get_storage_revision(ledger: &Ledger, applied_index: u64, up_node_count: usiz
     })
 }
 
+/// `reports` has the stripes that are complete on each node, with the epochs for which the node found that.
+fn list_completed_moves(
+    ledger: &Ledger,
+    reports: &BTreeMap<NodeId, BTreeSet<(StripeIndex, u64)>>,
+) -> Vec<(StripeIndex, u64)> {
+    let completed_stripes = ledger.get_placement().iterate_stripes().filter(|(index, stripe)| {
+        stripe.can_complete_transition(|node| reports.get(&node).is_some_and(|it| it.contains(&(*index, stripe.epoch))))
+    });
+    completed_stripes.map(|(index, stripe)| (index, stripe.epoch)).collect()
+}
+
 pub(super) fn get_replacement_delay(ledger: &Ledger) -> Duration {
     ledger.get_settings().replace_node_after.max(MIN_REPLACEMENT_DELAY)
 }
@@ -129,7 +140,7 @@ impl Controller {
 
     /// Returns the capacity of each node that is up and can write, or `None` until every node has either
     /// answered this leader or been found down.
-    fn list_capacities(&self) -> Option<BTreeMap<NodeId, Capacity>> {
+    pub(super) fn list_capacities(&self) -> Option<BTreeMap<NodeId, Capacity>> {
         let (nodes, health_by_node) = (self.context.list_nodes(), self.health.lock());
         let mut capacities = BTreeMap::new();
         for node in nodes {
@@ -149,15 +160,18 @@ impl Controller {
         entries.map(|(node, _)| *node).collect()
     }
 
-    /// Returns the moves that their incoming nodes have reported as complete. A report can be older than a failure that
-    /// is not detected yet, and completing the move would replace a live replica, so the node must still be linked.
+    /// Returns the stripes whose transitions the reports of their holders allow, each with its epoch. A report can be
+    /// older than a failure that is not detected yet, and the transition would remove a live holder, so the node must
+    /// still be linked.
     async fn confirm_completed_moves(&self) -> Vec<(StripeIndex, u64)> {
-        let mut moves_by_node = self.map_reports(|report| report.shard.completed_moves.clone());
-        let confirmations = self.context.list_nodes().into_iter().filter_map(|node| {
-            let moves = moves_by_node.remove(&node.id).filter(|moves| !moves.is_empty())?;
-            Some(async move { if self.is_node_linked(node.id).await { moves } else { Vec::new() } })
-        });
-        join_all(confirmations).await.concat()
+        let mut reports = self.map_reports(|report| BTreeSet::from_iter(report.shard.completed_moves.iter().copied()));
+        reports.retain(|_, stripes| !stripes.is_empty());
+        if reports.is_empty() || self.context.ledger.read(|it| list_completed_moves(it, &reports)).is_empty() {
+            return Vec::new();
+        }
+        let confirm = async |(node, stripes)| self.is_node_linked(node).await.then_some((node, stripes));
+        let reports = join_all(reports.into_iter().map(confirm)).await.into_iter().flatten().collect();
+        self.context.ledger.read(|ledger| list_completed_moves(ledger, &reports))
     }
 
     /// This leader always reaches itself, so it must be linked with another node.
@@ -172,7 +186,7 @@ impl Controller {
         FuturesUnordered::from_iter(checks).any(std::future::ready).await
     }
 
-    fn list_updates(&self, ledger: &Ledger, mut completed_moves: Vec<(StripeIndex, u64)>) -> Vec<Operation> {
+    fn list_updates(&self, ledger: &Ledger, completed_moves: Vec<(StripeIndex, u64)>) -> Vec<Operation> {
         let health_by_node = self.health.lock();
         let mut operations = Vec::new();
         for node in ledger.iterate_nodes() {
@@ -200,7 +214,6 @@ impl Controller {
                 operations.push(Operation::SetNodeFailed { node: node.spec.id, is_failed });
             }
         }
-        completed_moves.retain(|(stripe, epoch)| ledger.get_placement().get_stripe(*stripe).epoch == *epoch);
         if !completed_moves.is_empty() {
             operations.push(Operation::CompleteMoves(completed_moves));
         }

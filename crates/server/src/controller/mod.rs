@@ -16,6 +16,7 @@ mod node_health;
 mod overload_filter;
 mod rounds;
 mod storage;
+mod substitutes;
 mod voters;
 
 use std::collections::BTreeMap;
@@ -61,6 +62,7 @@ pub(crate) fn spawn_tasks(context: &NodeContext) {
     spawn_essential(controller.clone().run_holds());
     spawn_essential(controller.clone().run_rounds());
     spawn_essential(controller.clone().run_link_checks());
+    spawn_essential(controller.clone().run_substitutions());
     spawn_essential(controller.run_membership());
 }
 

@@ -1,4 +1,4 @@
-//! Finds the broken links of the nodes that stripes move to. Such a node may answer heartbeats and yet fetch nothing.
+//! Finds the broken links of the substitutes and of the nodes that stripes move to. Such a node may answer heartbeats and yet fetch nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -19,7 +19,8 @@ const BROKEN_LINK_FAILURE_COUNT: u32 = 4;
 impl Controller {
     pub(super) async fn run_link_checks(self: Arc<Self>) {
         let list_incoming_nodes = |ledger: &Ledger| {
-            BTreeSet::from_iter(ledger.get_placement().stripes.iter().filter_map(|it| Some(it.replica_move?.incoming)))
+            let stripes = ledger.get_placement().stripes.iter();
+            BTreeSet::from_iter(stripes.flat_map(|stripe| stripe.iterate_holders().skip(stripe.replicas.len())))
         };
         loop {
             self.wait_until_leader().await;

@@ -9,13 +9,14 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use moefed_aggregation::{ChunkMagnitudes, Intake};
-use moefed_blobs::{BlobId, Replica, list_missing_stripes};
+use moefed_blobs::{BlobId, Replica, list_absent_stripes, list_missing_stripes};
 use moefed_ledger::Ledger;
 use moefed_ledger::plan::plan_submission;
 use moefed_merge::combine_magnitudes;
 use moefed_platform::Lane;
 use moefed_platform::process::get_core_count;
-use moefed_protocol::{ApiError, FeatureLevel, Magnitude, NodeId, StripeIndex, SubmissionId};
+use moefed_protocol::plan::SubmissionPlan;
+use moefed_protocol::{ApiError, FeatureLevel, Magnitude, NodeId, StripeIndex, StripePlacement, SubmissionId};
 use moefed_rpc::Method;
 use moefed_store::WritePriority;
 use parking_lot::Mutex;
@@ -30,6 +31,8 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
 /// Fetches of which none ends within this time are from a replica that this node cannot reach.
 const FETCH_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 const FETCH_CONCURRENCY: usize = 8;
+
+type Placements = Vec<(StripeIndex, StripePlacement)>;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct DurabilityReport {
@@ -75,13 +78,37 @@ impl DurabilityChecker {
         submission: SubmissionId,
         early_deadline: Option<Instant>,
     ) -> Result<DurabilityReport, ApiError> {
+        self.ledger.restart_on_substitution(|| self.check_chunks(submission, early_deadline)).await
+    }
+
+    /// Returns the stripes whose chunk is on no holder that is up. It fetches nothing, and gives up at `deadline`.
+    pub async fn list_absent_stripes(&self, submission: SubmissionId, deadline: Instant) -> BTreeSet<StripeIndex> {
+        let Ok((_, placement_epoch, placements)) = self.read_placements(submission) else { return BTreeSet::new() };
+        let list_chunks = async |node| {
+            let (stripes_to_fetch, stripes_to_measure) = Default::default();
+            let request = ConfirmRequest { submission, placement_epoch, stripes_to_fetch, stripes_to_measure };
+            Ok(self.request_report(node, request).await?.stripes)
+        };
+        list_absent_stripes(&self.replica.peers, &placements, deadline, list_chunks).await
+    }
+
+    /// Returns the submission's plan, the placement's epoch, and the placement of each stripe of the submission.
+    fn read_placements(&self, submission: SubmissionId) -> Result<(SubmissionPlan, u64, Placements), ApiError> {
         let snapshot = self.ledger.read(|ledger| {
             let (plan, placement) = (plan_submission(ledger, submission)?, ledger.get_placement());
             let stripes = plan.manifest.iterate_stripes();
             let placements: Vec<_> = stripes.map(|stripe| (stripe, placement.get_stripe(stripe).clone())).collect();
             Some((plan, placement.epoch, placements))
         });
-        let (plan, placement_epoch, placements) = snapshot.ok_or_else(|| create_released_error(submission))?;
+        snapshot.ok_or_else(|| create_released_error(submission))
+    }
+
+    async fn check_chunks(
+        &self,
+        submission: SubmissionId,
+        early_deadline: Option<Instant>,
+    ) -> Result<DurabilityReport, ApiError> {
+        let (plan, placement_epoch, placements) = self.read_placements(submission)?;
         let magnitudes = &Mutex::new(ChunkMagnitudes::new());
         let confirm = |stripes_to_measure: BTreeSet<StripeIndex>| {
             list_missing_stripes(&self.replica.peers, &placements, early_deadline, move |node, stripes_to_fetch| {

@@ -18,6 +18,7 @@ use crate::problems::describe_missing_majority;
 
 /// How long a request waits for this node to apply an entry that its sender has applied.
 const APPLY_TIMEOUT: Duration = Duration::from_secs(2);
+const SUBSTITUTION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const BARRIER_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 #[async_trait::async_trait]
@@ -93,6 +94,29 @@ impl LedgerReader {
             biased;
             result = request => result,
             () = self.wait_for(find_release) => Err(create_released_error(submission)),
+        }
+    }
+
+    /// Runs the request that `create_request` makes of the current holders, and a new one whenever some stripe gets
+    /// substitutes. The earlier request would wait for the failed replicas until its timeout.
+    pub async fn restart_on_substitution<F: Future>(&self, create_request: impl Fn() -> F) -> F::Output {
+        loop {
+            let epoch = self.read(|ledger| ledger.get_placement().epoch);
+            let has_substitution = |ledger: &Ledger| {
+                let placement = ledger.get_placement();
+                let is_substituted = |stripe: &StripePlacement| stripe.epoch > epoch && !stripe.substitutes.is_empty();
+                placement.epoch > epoch && placement.stripes.iter().any(is_substituted)
+            };
+            let wait_for_substitution = async {
+                while !self.read(has_substitution) {
+                    tokio::time::sleep(SUBSTITUTION_POLL_INTERVAL).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                output = create_request() => return output,
+                () = wait_for_substitution => {}
+            }
         }
     }
 

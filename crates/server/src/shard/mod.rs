@@ -23,9 +23,10 @@ use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use moefed_aggregation::{Intake, Publisher, REPORT_HASHES, RunningSums};
 use moefed_blobs::{
-    BlobId, Cache, DiskReport, PeerHealth, Peers, READ_BLOB, Repairer, Replica, Replicator, STORE_BATCH, STORE_BLOB,
-    Scrubber, run_release,
+    BlobId, Cache, Catalog, DiskReport, PeerHealth, Peers, READ_BLOB, Repairer, Replica, Replicator, STORE_BATCH,
+    STORE_BLOB, Scrubber, run_release,
 };
+use moefed_ledger::Ledger;
 use moefed_platform::process::spawn_essential;
 use moefed_protocol::NodeId;
 use moefed_protocol::config::NodeResources;
@@ -111,8 +112,12 @@ impl Shard {
     }
 
     async fn run_background_tasks(self) {
-        let scrubber = self.scrubber.clone();
-        spawn_essential(async move { scrubber.run_scrubs().await });
+        let (scrubber, ledger) = (self.scrubber.clone(), self.rounds.ledger.clone());
+        let expected_blobs = async move {
+            ledger.wait_until_current().await;
+            ledger.list_expected_blobs()
+        };
+        spawn_essential(async move { scrubber.run_scrubs(expected_blobs).await });
         let store = self.replica.store.clone();
         spawn_essential(async move { store.run_reclaim().await });
         // A restarted node's ledger may lack entries that its store already reflects.
@@ -138,6 +143,7 @@ impl Shard {
         let unstored_bytes = closing_round.map_or(0, |round| ledger.1.borrow().get_unstored_bytes(round));
         DiskReport {
             unverified_blob_count: self.scrubber.get_unverified_count(),
+            unverified_history_count: self.scrubber.get_unverified_history_count(),
             ..self.repairer.get_disk_report(unstored_bytes)
         }
     }
@@ -186,8 +192,10 @@ impl Shard {
         rpc.register_handler(REPORT_CHUNKS, durability, async |checker, request, _| {
             checker.report_chunks(request).await
         });
-        rpc.register_handler(REPORT_HASHES, &rounds.publisher, async |publisher, request, _| {
-            publisher.report_hashes(request).await
+        rpc.register_handler(REPORT_HASHES, rounds, async |rounds, request, _| {
+            let find_epoch = |ledger: &Ledger| (ledger.get_placement().epoch >= request.placement_epoch).then_some(());
+            rounds.ledger.wait_for_entry("the placement's epoch", find_epoch).await?;
+            rounds.publisher.report_hashes(request).await
         });
         rpc.register_handler(ENCODE_WEIGHTS, downloads, async |downloads, request, _| {
             downloads.serve_forwarded_download(request).await

@@ -80,6 +80,10 @@ impl RoundDriver {
 
     /// Returns the operation that publishes `round`, once the replicas agree on its hashes.
     pub async fn prepare_publication(&self, round: Version) -> Result<Operation, ApiError> {
+        self.ledger.restart_on_substitution(|| self.collect_hashes(round)).await
+    }
+
+    async fn collect_hashes(&self, round: Version) -> Result<Operation, ApiError> {
         let plan = self.find_plan(round, RoundPhase::Closing);
         let plan = plan.ok_or_else(|| ApiError::unavailable(format!("round {round} is not closing")))?;
         let hashes = collect_round_hashes(&plan, &self.replica.peers).await?.into();
