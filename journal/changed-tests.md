@@ -129,3 +129,11 @@ on a local cluster, and no test had caught them.
 | An outlier's reference is scaled by a peer's exact count | Two refusals, with 10 and 100,000 tokens, gave that peer's 4,567 |
 | A restore without the action records repeats actions from before the backup | A site that was suspended from another directory became active |
 | A restore of a later study that had no action repeats the earlier study's | `site_token_cap` and `training_config` returned to that study's values |
+
+## Changed for substitute replicas
+
+| Test | Change | Rule |
+|---|---|---|
+| `server`: `shard_without_a_majority_delays_only_...`, `metrics_follow_rounds_...` | Three replicas are down instead of two, with the same assertions | A stripe with one live replica gets a substitute |
+| `server`: `stripes_without_a_majority_replace_a_replica_before_...` | Deleted. It expected a round 45 s after two crashes | `substitutes.rs` expects one within 4 s for all 15 pairs. `disk_placement.rs` covers the move after 30 s |
+| `determinism`: the P1 check | Counts substitutes and former substitutes beside the replicas | The invariant in substitutes.md |

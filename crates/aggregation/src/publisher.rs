@@ -37,11 +37,11 @@ const MAX_CONCURRENT_MERGES: usize = 16;
 #[derive(Serialize, Deserialize)]
 pub struct HashRequest {
     pub round: Version,
+    /// Stripes whose replicas reported different hashes.
+    pub stripes_to_rebuild: BTreeSet<StripeIndex>,
     /// The receiver must have applied this epoch. Under an older one it might be about to release the weights.
     #[serde(default)]
     pub placement_epoch: u64,
-    /// Stripes whose replicas reported different hashes.
-    pub stripes_to_rebuild: BTreeSet<StripeIndex>,
 }
 
 /// The stripes of a round that have been attempted at least once.

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use moefed_ledger::Ledger;
-use moefed_protocol::{Hash, NodeId, StripeIndex, Version};
+use moefed_protocol::{Hash, NodeId, Placement, StripeIndex, Version};
 use moefed_server::LedgerView;
 
 use crate::world::World;
@@ -23,6 +23,8 @@ pub struct DurabilityState {
     pub latest_version: Version,
     /// Some node has been down for `replace_node_after`.
     pub has_node_failed: bool,
+    /// The latest that any node has applied.
+    pub placement: Placement,
     /// The blobs checked so far, each with the placement epoch of its stripe.
     checked_blobs: BTreeSet<(StripeIndex, u64, Hash)>,
 }
@@ -43,7 +45,9 @@ fn check_ledger(world: &World, state: &mut DurabilityState, ledger: &Ledger) {
     let Some(layout) = ledger.get_layout().filter(|_| ledger.is_open()) else { return };
     state.latest_version = ledger.get_latest_version();
     state.has_node_failed |= ledger.iterate_nodes().any(|node| node.is_failed);
-    for stripe in &ledger.get_placement().stripes {
+    let is_new_placement = state.placement != *ledger.get_placement();
+    state.placement.clone_from(ledger.get_placement());
+    for stripe in state.placement.stripes.iter().filter(|_| is_new_placement) {
         let events = [
             ("substitute", !stripe.substitutes.is_empty()),
             ("substitute during a move", !stripe.substitutes.is_empty() && stripe.replica_move.is_some()),
@@ -64,9 +68,9 @@ fn check_ledger(world: &World, state: &mut DurabilityState, ledger: &Ledger) {
             continue;
         }
         world.count_event("durability check");
-        let lasting_holders = placement.replicas.iter().chain(&placement.substitutes).chain(&placement.former_substitutes);
-        let holders: Vec<_> =
-            lasting_holders.filter(|node| holds_blob(world, **node, hash, length)).collect();
+        let lasting_holders =
+            placement.replicas.iter().chain(&placement.substitutes).chain(&placement.former_substitutes);
+        let holders: Vec<_> = lasting_holders.filter(|node| holds_blob(world, **node, hash, length)).collect();
         if 2 * holders.len() <= placement.replicas.len() {
             world
                 .report_violation(format!("P1: {kind} {hash:?} of stripe {stripe} is on {holders:?} of {placement:?}"));

@@ -13,12 +13,13 @@ use tokio::time::sleep;
 
 use crate::links::{LinkFault, break_links};
 use crate::machine::Machine;
+use crate::outages::{run_flapping, run_outage};
 use crate::scenario::choose_subset;
 use crate::world::World;
 
 const MAX_FAULT_DURATION: Duration = Duration::from_secs(4);
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(300);
-const NORMAL_BLOCKING_DELAY: Duration = Duration::from_millis(2);
+pub const NORMAL_BLOCKING_DELAY: Duration = Duration::from_millis(2);
 /// A node deletes released data this long after it has applied a publication.
 const RELEASE_DELAY: Duration = Duration::from_millis(200);
 
@@ -62,6 +63,10 @@ pub enum Fault {
     Destruction,
     SiteCrash,
     SiteStateLoss,
+    /// Two holders of a stripe fail for seconds, and one may return with an old or empty disk. Not in [`Self::ALL`].
+    Outage,
+    /// Two holders of a stripe fail and return several times. Not in [`Self::ALL`].
+    Flapping,
 }
 
 impl Fault {
@@ -119,7 +124,7 @@ pub async fn inject_faults(world: Arc<World>) {
     let injector = Arc::new(Injector { world: world.clone(), damage: Mutex::default(), snapshots });
     let (simulation, scenario) = (&world.simulation, &world.scenario);
     while !scenario.faults.is_empty() {
-        if scenario.faults.contains(&Fault::Rollback) {
+        if scenario.faults.iter().any(|fault| matches!(fault, Fault::Rollback | Fault::Outage)) {
             for (node, snapshot) in world.nodes.iter().zip(&mut *injector.snapshots.lock()) {
                 if simulation.choose_bool(0.3) {
                     *snapshot = node.disk.take_snapshot();
@@ -183,6 +188,14 @@ impl Injector {
             Fault::Wipe | Fault::Rollback | Fault::Corruption | Fault::Destruction => {
                 self.damage_disk(fault, node_index).await;
             }
+            Fault::Outage => {
+                let damages = [Fault::Wipe, Fault::Rollback];
+                let damage = world.choose_item(&damages[..if world.scenario.assume_no_disk_rollback { 1 } else { 2 }]);
+                if let Some(index) = run_outage(world).await.filter(|_| simulation.choose_bool(0.5)) {
+                    self.damage_disk(damage, index).await;
+                }
+            }
+            Fault::Flapping => run_flapping(world).await,
             Fault::Crash => process.crash(),
             Fault::CrashAll => world.nodes.iter().for_each(Machine::crash_process),
             Fault::Pause => {

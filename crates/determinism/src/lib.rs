@@ -6,6 +6,7 @@
 //! [`model`]. docs/testing.md describes the fault model.
 
 mod checker;
+mod double_failures;
 mod durability;
 mod faults;
 mod finite_disks;
@@ -15,6 +16,7 @@ mod machine;
 mod mistakes;
 mod model;
 mod operator;
+mod outages;
 mod punctuality;
 mod request_monitor;
 mod restores;
@@ -64,6 +66,11 @@ pub fn run_mistakes_seed(seed: u64) -> Outcome {
     run_scenario(seed, Variant::Mistakes)
 }
 
+/// Like [`run_seed`], with [`outages`] of two replicas.
+pub fn run_outage_seed(seed: u64) -> Outcome {
+    run_scenario(seed, Variant::Outages)
+}
+
 fn run_scenario(seed: u64, variant: Variant) -> Outcome {
     simulate_seed(seed, async |simulation| {
         let world = World::create(simulation, variant);
@@ -81,6 +88,11 @@ pub fn run_restore_seed(seed: u64) -> Outcome {
 /// Runs the [`punctuality`] check of one seed.
 pub fn run_punctuality_seed(seed: u64) -> Outcome {
     simulate_seed(seed, async |simulation| (Vec::new(), punctuality::run_rounds(simulation).await))
+}
+
+/// Runs the [`double_failures`] check of one seed.
+pub fn run_double_failure_seed(seed: u64) -> Outcome {
+    simulate_seed(seed, async |simulation| (Vec::new(), double_failures::run_rounds(simulation).await))
 }
 
 /// Runs the rounds of one seed on [`finite_disks`].

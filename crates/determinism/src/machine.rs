@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use moefed_platform::simulation::{ProcessExit, SimulatedDisk, SimulatedProcess, Simulation};
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::world::World;
 
@@ -30,6 +30,8 @@ pub struct MachineState {
     pub damage_count: u64,
     pub is_destroyed: bool,
     pub is_sync_error_injected: bool,
+    /// An outage keeps the process from restarting before this time.
+    pub restart_at: Option<Instant>,
 }
 
 impl Machine {
@@ -70,6 +72,10 @@ impl Machine {
             }
             let max_downtime = if world.simulation.choose_bool(0.7) { MAX_SHORT_DOWNTIME } else { MAX_LONG_DOWNTIME };
             sleep(world.simulation.choose_duration(max_downtime) + Duration::from_millis(1)).await;
+            let restart_at = self.state.lock().restart_at.take();
+            if let Some(restart_at) = restart_at {
+                sleep_until(restart_at).await;
+            }
         }
     }
 }

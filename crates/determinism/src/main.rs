@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use moefed_determinism::{
-    Coverage, run_disks_seed, run_mistakes_seed, run_punctuality_seed, run_quantized_seed, run_restore_seed, run_seed,
-    run_seeds,
+    Coverage, run_disks_seed, run_double_failure_seed, run_mistakes_seed, run_outage_seed, run_punctuality_seed,
+    run_quantized_seed, run_restore_seed, run_seed, run_seeds,
 };
 use moefed_test_cluster::write_log_prefix;
 use parking_lot::Mutex;
@@ -26,20 +26,26 @@ struct Arguments {
     #[arg(long, default_value_t = moefed_platform::process::get_core_count())]
     thread_count: usize,
     /// Run restores from backups, with disks from before them, instead of the other faults.
-    #[arg(long)]
+    #[arg(long, group = "mode")]
     restores: bool,
     /// Let the sites switch between quantized and lossless transfers.
-    #[arg(long, conflicts_with = "restores")]
+    #[arg(long, group = "mode")]
     quantized: bool,
     /// Disturb the cluster just before deadlines, and check that punctual sites are on time.
-    #[arg(long, conflicts_with_all = ["restores", "quantized"])]
+    #[arg(long, group = "mode")]
     punctuality: bool,
     /// Add outliers, untrained tensors, and settings that make every site's submission fail.
-    #[arg(long, conflicts_with_all = ["restores", "quantized", "punctuality"])]
+    #[arg(long, group = "mode")]
     mistakes: bool,
     /// Run rounds on small disks of unequal size, and check their progress.
-    #[arg(long, conflicts_with_all = ["restores", "quantized", "punctuality", "mistakes"])]
+    #[arg(long, group = "mode")]
     disks: bool,
+    /// Fail two holders of a stripe at a time, beside the other faults.
+    #[arg(long, group = "mode")]
+    outages: bool,
+    /// Lose two of six nodes, or a zone and a node, during the uploads, and check that every site is on time.
+    #[arg(long, group = "mode")]
+    double_failures: bool,
     /// A tracing filter, such as `info,openraft=off` or, for every request, `moefed=trace`.
     #[arg(long)]
     log: Option<tracing_subscriber::filter::Targets>,
@@ -53,8 +59,19 @@ struct Summary {
 }
 
 fn main() -> ExitCode {
-    let Arguments { first_seed, seed_count, thread_count, restores, quantized, punctuality, mistakes, disks, log } =
-        Arguments::parse();
+    let Arguments {
+        first_seed,
+        seed_count,
+        thread_count,
+        restores,
+        quantized,
+        punctuality,
+        mistakes,
+        disks,
+        outages,
+        double_failures,
+        log,
+    } = Arguments::parse();
     if let Some(filter) = log {
         use tracing_subscriber::prelude::*;
         let timer: fn(&mut Writer<'_>) -> std::fmt::Result = write_log_prefix;
@@ -66,6 +83,10 @@ fn main() -> ExitCode {
         run_restore_seed
     } else if punctuality {
         run_punctuality_seed
+    } else if outages {
+        run_outage_seed
+    } else if double_failures {
+        run_double_failure_seed
     } else if disks {
         run_disks_seed
     } else if mistakes {

@@ -63,6 +63,18 @@ pub struct Scenario {
 }
 
 impl Scenario {
+    /// Makes outages of two holders the most frequent fault, on enough nodes to substitute them.
+    pub fn add_outages(&mut self, simulation: &Simulation) {
+        self.initial_node_count = choose_item(simulation, &[5, 6, 6, 7]);
+        self.zone_count = choose_item(simulation, &[0, 3, 3]);
+        self.faults = choose_subset(simulation, &self.faults, 0.3);
+        let outages =
+            choose_item(simulation, &[[Fault::Outage; 2], [Fault::Flapping; 2], [Fault::Outage, Fault::Flapping]]);
+        self.faults.extend(outages);
+        self.fault_duration = Duration::from_secs(choose_item(simulation, &[10, 20]));
+        self.max_fault_interval = Duration::from_secs(choose_item(simulation, &[2, 5, 8]));
+    }
+
     pub fn choose(simulation: &Simulation) -> Self {
         let choose_millis = |values: &[u64]| Duration::from_millis(choose_item(simulation, values));
         let assume_no_disk_rollback = simulation.choose_bool(0.1);

@@ -28,6 +28,7 @@ pub enum Variant {
     Plain,
     Quantization,
     Mistakes,
+    Outages,
 }
 
 pub struct World {
@@ -55,6 +56,9 @@ impl World {
         if variant == Variant::Mistakes {
             // The outlier rule needs other sites to compare with.
             scenario.site_count += 2;
+        }
+        if variant == Variant::Outages {
+            scenario.add_outages(&simulation);
         }
         let create_machines = |kind: &str, count: usize| {
             (0..count).map(|index| Machine::new(&simulation, format!("{kind}-{index}"))).collect()

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use moefed_determinism::{
-    Outcome, run_disks_seed, run_mistakes_seed, run_punctuality_seed, run_quantized_seed, run_restore_seed, run_seed,
-    run_seeds,
+    Outcome, run_disks_seed, run_double_failure_seed, run_mistakes_seed, run_outage_seed, run_punctuality_seed,
+    run_quantized_seed, run_restore_seed, run_seed, run_seeds,
 };
 use moefed_platform::process::get_core_count;
 use parking_lot::Mutex;
@@ -24,6 +24,20 @@ fn check_seeds(run_seed: fn(u64) -> Outcome, seeds: std::ops::Range<u64>) -> BTr
 fn punctual_sites_are_on_time_under_every_disturbance() {
     let events = check_seeds(run_punctuality_seed, 0..60);
     assert_eq!(events.len(), 13, "{events:?}");
+}
+
+#[test]
+fn sites_are_on_time_when_two_nodes_or_a_zone_and_a_node_are_lost() {
+    let events = check_seeds(run_double_failure_seed, 0..40);
+    assert_eq!(events.iter().filter(|event| !event.starts_with("overhead")).count(), 10, "{events:?}");
+}
+
+#[test]
+fn outages_of_two_replicas_keep_every_promise() {
+    let events = check_seeds(run_outage_seed, 0..100);
+    for event in ["substitute", "second substitute", "former substitute", "substitute during a move", "fault Wipe"] {
+        assert!(events.contains(event), "no seed reached {event:?}");
+    }
 }
 
 #[test]

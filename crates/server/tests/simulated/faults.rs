@@ -29,13 +29,14 @@ fn shard_without_a_majority_delays_only_what_needs_it_and_the_round_publishes_wh
         let early_receipt = early.submit(&node).await.unwrap();
         uploaded.begin(&node).await.unwrap();
         uploaded.upload_chunks(&node).await.unwrap();
-        [6, 7].into_iter().for_each(|index| cluster.get_node(index).process.crash());
-        assert_error(uploaded.commit(&node).await, ErrorCode::Unavailable, "expert 1 without node-6, node-7");
+        // No replica remains from which a substitute could fetch the weights.
+        (6..9).for_each(|index| cluster.get_node(index).process.crash());
+        assert_error(uploaded.commit(&node).await, ErrorCode::Unavailable, "expert 1 without node-6, node-7, node-8");
         assert_error(blocked.submit(&node).await, ErrorCode::Unavailable, "expert 1");
         let unaffected_receipt = RawSubmission::new(&cluster, 3, 0, &[0]).submit(&node).await.unwrap();
         cluster.execute_action(AdminAction::CloseRound { round: Version(1) }).await;
         cluster
-            .wait_for_problem("no majority of replicas for expert 1, expert 4, expert 7 without node-6, node-7")
+            .wait_for_problem("no majority of replicas for expert 1, expert 4, expert 7 without node-6, node-7, node-8")
             .await;
         assert!(cluster.wait_for_problem("Round 1 is closed but not published").await.contains("expert 1"));
         cluster.start_node(6).await;

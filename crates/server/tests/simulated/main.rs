@@ -34,4 +34,5 @@ mod releases;
 mod requests;
 mod rounds;
 mod slow_links;
+mod substitutes;
 mod voters;

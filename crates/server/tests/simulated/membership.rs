@@ -343,26 +343,3 @@ fn member_whose_configuration_lists_a_spare_serves_after_the_voters_are_replaced
         cluster.get_node(3).call("site-0", "GET /v1/round", ()).await.unwrap();
     });
 }
-
-#[test]
-fn stripes_without_a_majority_replace_a_replica_before_replace_node_after() {
-    run_with_cluster(ClusterOptions { node_count: 5, ..Default::default() }, async |cluster| {
-        let receipts = cluster.run_round().await;
-        tokio::time::sleep(Duration::from_secs(1)).await;
-        let initial_status = cluster.wait_until_ready().await;
-        let count_stripes = |status: &ClusterStatus| status.nodes[3].stripe_count + status.nodes[4].stripe_count;
-        [3, 4].into_iter().for_each(|index| cluster.crash_node(index));
-        tokio::time::sleep(Duration::from_secs(25)).await;
-        assert_eq!(count_stripes(&cluster.admin.get_status().await.unwrap()), count_stripes(&initial_status));
-        tokio::time::sleep(Duration::from_secs(20)).await;
-        let stripe_count = count_stripes(&cluster.admin.get_status().await.unwrap());
-        assert!((1..count_stripes(&initial_status)).contains(&stripe_count), "stripe_count is {stripe_count}");
-        cluster.verify_version(moefed_protocol::Version(1), &receipts).await;
-        cluster.run_round().await;
-        for index in [3, 4] {
-            cluster.start_node(index).await;
-        }
-        wait_for_holders(&cluster, &[0, 1, 2, 3, 4]).await;
-        cluster.run_round().await;
-    });
-}

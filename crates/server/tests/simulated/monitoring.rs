@@ -34,18 +34,18 @@ fn write_api_certificate(node: &TestNode, lifetime: Duration) -> u64 {
 
 #[test]
 fn metrics_follow_rounds_requests_and_faults() {
-    run_with_cluster(ClusterOptions::default(), async |cluster| {
+    run_with_cluster(ClusterOptions { node_count: 9, ..Default::default() }, async |cluster| {
         let node = cluster.get_node(0);
         let receipt = RawSubmission::new(&cluster, 0, 0, &[1]).submit(&node).await.unwrap();
         assert_eq!(read_metric(&node, "moefed_acknowledged_submissions").await, 1.0);
         cluster.close_and_verify_round(&[receipt]).await;
-        [3, 4].into_iter().for_each(|index| cluster.get_node(index).process.crash());
+        (6..9).for_each(|index| cluster.get_node(index).process.crash());
         cluster.find_leader().await;
         tokio::time::sleep(Duration::from_secs(3)).await;
         let expected_values = [
             ("moefed_version", 1.0),
             ("moefed_ready", 1.0),
-            ("moefed_down_nodes", 2.0),
+            ("moefed_down_nodes", 3.0),
             ("moefed_stripes_without_majority", 3.0),
             ("moefed_verdicts_total{verdict=\"accepted\"}", 1.0),
             ("moefed_http_responses_total{route=\"/v1/submissions/{id}/commit\",status=\"200\"}", 1.0),
