@@ -23,11 +23,17 @@ SYSTEM_STYLES = {
     "flower": ("Flower", "#707070"),
     "flower-4bit": ("4-bit Flower", "#909090"),
     "moefed": ("lossless moefed", "#2171b5"),
-    "baseline": ("quantized moefed 0.2.0", "#a1d99b"),
+    "baseline": ("quantized moefed 0.3.1", "#a1d99b"),
     QUANTIZED: ("quantized moefed", "#41ab5d"),
 }
-COMPARISON_TITLES = {"throttled-40": "40 sites, 20/100 Mbps", "unthrottled-100": "100 sites, unthrottled"}
+COMPARISON_TITLES = {
+    "private-40": "40 private sites, 20/100 Mbps",
+    "throttled-40": "40 sites, 20/100 Mbps",
+    "unthrottled-100": "100 sites, unthrottled",
+}
 SPEEDUP_TARGETS = [
+    ("private-40", QUANTIZED, "flower", 20),
+    ("private-40", QUANTIZED, "flower-4bit", 3),
     ("throttled-40", QUANTIZED, "flower", 10),
     ("unthrottled-100", QUANTIZED, "flower", 15),
     ("throttled-40", "moefed", "flower", 2),
@@ -35,6 +41,7 @@ SPEEDUP_TARGETS = [
 ]
 BIT_TARGETS = [("upload_bits", "up on the socket", 3.7), ("held_download_bits", "down for held experts", 4.5)]
 BASELINE_FIGURES = [
+    ("private-40", "round_seconds", "round, 40 private sites"),
     ("throttled-40", "round_seconds", "round, 40 sites"),
     ("unthrottled-100", "round_seconds", "round, 100 sites"),
     ("meridale", "p99_seconds", "p99 overhead, `meridale`"),
@@ -96,7 +103,7 @@ def iterate_baseline_rows(results: Results) -> Iterator[Row]:
         seconds, baseline = (results.list_samples(scenario, figure, system) for system in (QUANTIZED, "baseline"))
         if seconds and baseline:
             measured = f"{format_samples(seconds, 2)} s against {format_samples(baseline, 2)} s"
-            yield f"Quantized against release 0.2.0: {title}", "no worse", measured, median(seconds) <= max(baseline)
+            yield f"Quantized against release 0.3.1: {title}", "no worse", measured, median(seconds) <= max(baseline)
 
 
 def iterate_rows(results: Results) -> Iterator[Row]:
@@ -131,7 +138,7 @@ def draw_panel(axes: Any, results: Results, scenario: str, figure: str) -> None:
 
 
 def draw_plot(results: Results, path: Path) -> None:
-    plot, grid = plt.subplots(3, 2, figsize=(11, 7.5), sharey=True, layout="constrained")
+    plot, grid = plt.subplots(3, len(COMPARISON_TITLES), figsize=(14, 7.5), sharey=True, layout="constrained")
     for row, figure in zip(grid, PLOTTED_FIGURES, strict=True):
         for axes, scenario in zip(row, COMPARISON_TITLES, strict=True):
             draw_panel(axes, results, scenario, figure)

@@ -9,6 +9,7 @@ from typing import Any
 
 Document = dict[str, Any]
 
+# A private workload selects its own encodings.
 MOEFED_OPTIONS = {
     "moefed-quantized": ["--encoding", "quantized", "--weights-format", "quantized"],
     "baseline": ["--encoding", "quantized", "--weights-format", "quantized"],
@@ -35,6 +36,7 @@ class Scenario:
     # Sites do not train, and a round closes once its submissions are decided.
     closes_early: bool = False
     is_throttled: bool = True
+    is_private: bool = False
     has_faults: bool = False
     round_count: int = 3
     node_count: int = 5
@@ -47,6 +49,7 @@ class Scenario:
         command += ["--expert-bytes", str(self.expert_bytes), "--seed", str(seed)]
         command += ["--round-duration", *(["10m", "--no-training"] if self.closes_early else [self.round_duration])]
         command += [] if self.is_throttled else ["--unthrottled"]
+        command += ["--private"] * self.is_private
         workload: Document = json.loads(subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout)
         if self.has_faults:
             add_failover_faults(workload)
@@ -54,6 +57,9 @@ class Scenario:
 
 
 SCENARIOS = {
+    "private-40": Scenario(
+        "meridale", 40, ("moefed-quantized", "baseline", "flower", "flower-4bit"), closes_early=True, is_private=True
+    ),
     "throttled-40": Scenario("meridale", 40, (*MOEFED_OPTIONS, *PEER_COMMANDS), closes_early=True),
     "unthrottled-100": Scenario(
         "meridale", 100, (*MOEFED_OPTIONS, *PEER_COMMANDS), closes_early=True, is_throttled=False

@@ -34,6 +34,7 @@ class Workload:
     def __init__(self, path: Path) -> None:
         document = json.loads(path.read_text())
         self.seed: int = document["seed"]
+        self.own_deviation = 0.006 if document.get("private") else 0.0004 * 0.67**0.5
         self.model_shape: dict[str, int] = document["model"]
         self.links = [Link(**site) for site in document["sites"]]
         self.site_count = len(self.links)
@@ -68,7 +69,7 @@ class Workload:
     def generate_deltas(self, key: str, round_number: int, site_indexes: list[int]) -> list[Tensor]:
         base = self.generate_initial_tensor(key)
         shared = self.generate_normal(key, 0.0004 * 0.33**0.5, 1, round_number)
-        own_updates = (self.generate_normal(key, 0.0004 * 0.67**0.5, 2, round_number, site) for site in site_indexes)
+        own_updates = (self.generate_normal(key, self.own_deviation, 2, round_number, site) for site in site_indexes)
         return [(base + (shared + own)) - base for own in own_updates]
 
     def generate_submission(self, round_number: int, site_index: int) -> dict[str, Tensor]:
