@@ -59,6 +59,9 @@ def print_round(entry, sites, durations, machines, round_start, due_time):
     print(f"\n### Round {entry['round']}: {entry['accepted']} accepted, {entry['late_count']} punctual sites late\n")
     print("Site time:", ", ".join(f"{name} {seconds:.1f} s" for name, seconds in site_seconds.items()), end=". ")
     print(f"Longest link time {entry['link_floor_seconds']:.1f} s, p99 overhead {entry['p99_overhead_seconds']:.1f} s.")
+    if "downloaded_bytes" in entry:
+        print(f"{entry['downloaded_bytes'] / 1e9:.1f} GB down; {entry['whole_version_count']} whole versions.")
+    print(f"{entry['merged_bytes'] / 1e9:.1f} GB merged.")
     print_header("Seconds", "Half", "90%", "Last")
     for key in list(sites[0])[1:]:
         print_row(key, *get_percentiles(site[key] for site in sites))

@@ -128,6 +128,15 @@ fn every_site_fault_and_node_fault_keeps_the_promises() {
 }
 
 #[test]
+fn private_sites_send_coarse_deltas_and_download_the_other_experts_during_their_training() {
+    let shape = "--sites 4 --experts 32 --rounds 2 --round-duration 10s --nodes 3";
+    Moefed::new(&format!("simulate --workload meridale {shape} --private --encoding raw")).expect_error(2, "--private");
+    let report = Moefed::new(&format!("simulate --workload meridale {shape} --private")).expect_json(0);
+    assert!(report["upload_bits_per_parameter"].as_f64().unwrap() < 2.5, "{report}");
+    assert!(list_round_values(&report, "whole_version_count").iter().any(|count| *count > 0), "{report}");
+}
+
+#[test]
 fn zones_add_their_round_trip_and_survive_the_loss_of_one() {
     let directory = tempfile::tempdir().unwrap();
     let create_fault = |action, target, delay_seconds| json!({"after_acks": 1, "delay_seconds": delay_seconds, "action": action, "target": target, "duration_seconds": 0.5});

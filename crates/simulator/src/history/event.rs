@@ -68,6 +68,8 @@ pub enum SiteEvent {
     Planned(PlanRecord),
     Synced(SyncRecord),
     Prepared(PrepareRecord),
+    /// A private site's download of the experts that it does not train, when its submission is decided.
+    BackgroundDownloaded(BackgroundRecord),
     /// A receipt that arrived on the site's connection, whether or not the client saw it.
     Replied(Receipt),
     /// The client returned a receipt.
@@ -124,6 +126,13 @@ pub struct SyncRecord {
     pub finished_at: f64,
     /// The time to generate the deltas, which is part of training.
     pub generation_seconds: f64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BackgroundRecord {
+    pub downloaded_bytes: u64,
+    /// Absent unless the site holds the whole version.
+    pub finished_at: Option<f64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -36,6 +36,13 @@ impl SubmissionHistory {
         self.events.iter().filter_map(|event| if let SiteEvent::Prepared(record) = event { Some(record) } else { None })
     }
 
+    pub fn find_background_download(&self) -> Option<&BackgroundRecord> {
+        self.events.iter().rev().find_map(|event| match event {
+            SiteEvent::BackgroundDownloaded(record) => Some(record),
+            _ => None,
+        })
+    }
+
     pub fn find_decision(&self) -> Option<&Decision> {
         self.events
             .iter()

@@ -73,6 +73,10 @@ pub struct RoundReport {
     pub close_delay_seconds: f64,
     /// The encoded size of the merged submissions.
     pub merged_bytes: u64,
+    /// The encoded weights that the sites downloaded, before and during their training.
+    pub downloaded_bytes: u64,
+    /// The private sites that held the whole version when their submission was decided.
+    pub whole_version_count: usize,
     /// The longest link time of a submission: no round can be shorter.
     pub link_floor_seconds: f64,
     /// The longest time that a site took to generate its deltas: an upper bound on its part of `wall_seconds`.
@@ -259,6 +263,8 @@ fn create_round_report(publication: &Publication, timing: &RoundTiming, timings:
             .zip(record.due_at_ms)
             .map_or(0.0, |(closed_ms, due_ms)| (closed_ms - due_ms) as f64 / 1000.0),
         merged_bytes: record.contributions.iter().map(|contribution| contribution.encoded_bytes).sum(),
+        downloaded_bytes: timings.iter().map(|timing| timing.downloaded_bytes).sum(),
+        whole_version_count: timings.iter().filter(|timing| timing.has_whole_version).count(),
         link_floor_seconds: compute_percentiles(|timing| timing.link_seconds).max,
         max_generation_seconds: compute_percentiles(|timing| timing.generation_seconds).max,
         overhead_breakdown_seconds: OverheadBreakdown::compute(timings),

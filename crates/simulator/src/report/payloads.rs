@@ -36,6 +36,7 @@ impl PayloadReport {
         for submission in history.submissions.values() {
             uploaded_bytes += submission.iterate_preparations().last().map_or(0, |it| it.encoded_bytes) as f64;
             downloaded_bytes += submission.iterate_syncs().map(|sync| sync.downloaded_bytes).sum::<u64>() as f64;
+            downloaded_bytes += submission.find_background_download().map_or(0, |it| it.downloaded_bytes) as f64;
         }
         let compute_excess = |total_bytes, bytes| (divide_or_zero(total_bytes, bytes) - 1.0).max(0.0);
         let remote_chunk_bytes = sum_payloads(|it| it.remote_chunk_bytes);

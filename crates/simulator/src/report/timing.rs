@@ -45,6 +45,8 @@ pub(super) struct SubmissionTiming {
     pub phase_overheads: [f64; 7],
     pub link_seconds: f64,
     pub generation_seconds: f64,
+    pub downloaded_bytes: u64,
+    pub has_whole_version: bool,
     /// Absent if training and link time do not fit the round with the margin.
     pub is_on_time: Option<bool>,
 }
@@ -87,7 +89,7 @@ fn measure_submission(
     // A site that learns of the publication late pays for the delay.
     let round_start = rounds.get(&Version(key.round.0 - 1)).map_or(0.0, |timing| timing.published_at);
     let sync_start = round_start.max(sync.requested_at).min(sync.version_seen_at);
-    let receipt = &decision.receipt;
+    let (receipt, background) = (&decision.receipt, submission.find_background_download());
     let round_timing = rounds.get(&receipt.round.unwrap_or(key.round));
     let publication = receipt.round.and_then(|round| history.publications.get(&round));
     let mut contributions = publication.into_iter().flat_map(|publication| &publication.record.contributions);
@@ -107,6 +109,8 @@ fn measure_submission(
         ],
         link_seconds,
         generation_seconds: sync.generation_seconds,
+        downloaded_bytes: sync.downloaded_bytes + background.map_or(0, |record| record.downloaded_bytes),
+        has_whole_version: background.is_some_and(|record| record.finished_at.is_some()),
         is_on_time: submission
             .plan
             .is_punctual(workload.model, workload.round_seconds, link_seconds)

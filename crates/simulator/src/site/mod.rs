@@ -5,6 +5,7 @@
 //! standard input closes, so it never outlives the supervisor.
 
 mod planning;
+mod private_round;
 mod process;
 mod supervisor;
 mod training;

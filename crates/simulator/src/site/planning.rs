@@ -1,16 +1,22 @@
 //! Fits a workload's submission into its round with the client's planner, on the link rates that the client measured.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use moefed_client::Site;
-use moefed_client::budget::{ExpertTokens, Planner, RoundTerms, RoutingHistory, UploadDemand};
-use moefed_protocol::{Encoding, ExpertIndex, TokenCounts};
+use moefed_client::budget::{
+    BackgroundPlan, ExpertTokens, Planner, ReleaseDemand, ReleasePlan, RoundTerms, RoutingHistory, UploadDemand,
+};
+use moefed_protocol::api::WeightsFormat;
+use moefed_protocol::{Encoding, ExpertIndex, ModelLayout, TensorRole, TokenCounts};
 
 use crate::history::PlanRecord;
 use crate::workload::{ModelShape, WorkloadSubmission};
 
 /// One core encodes about 1 GB of deltas a second.
 const PREPARATION_SECONDS_PER_BYTE: f64 = 1e-9;
+/// The default of `UploadPolicy.margin_seconds`.
+const PRIVATE_MARGIN_SECONDS: f64 = 2.0;
 
 pub(crate) struct SitePlanner {
     pub planner: Planner,
@@ -63,17 +69,37 @@ impl SitePlanner {
             window_seconds: self.round.duration_seconds,
             ..UploadDemand::default()
         };
-        let plan = self.planner.plan_upload(&self.round, &demand);
+        let plan = match self.planner.is_private {
+            true => {
+                let UploadDemand { priorities, window_seconds, .. } = demand;
+                let demand = ReleaseDemand { priorities, window_seconds, ..Default::default() };
+                self.planner.plan_release(&self.round, &demand).upload
+            }
+            false => self.planner.plan_upload(&self.round, &demand),
+        };
         PlanRecord { experts: plan.experts.into_iter().collect(), offered_expert_count: plan.offered_expert_count }
     }
 
-    /// Returns how long before the deadline the private loop uploads. It gives the planner no measured time of
-    /// preparation, which would depend on the patients, and leaves a short window some time for the passes.
-    pub(super) fn plan_release(&self, tokens: &TokenCounts, window_seconds: f64) -> std::time::Duration {
-        let planner = Planner { preparation_seconds_per_byte: None, margin_seconds: 2.0, ..self.planner.clone() };
-        let demand = UploadDemand { priorities: widen_counts(tokens), window_seconds, ..UploadDemand::default() };
-        let plan = planner.plan_upload(&self.round, &demand);
-        std::time::Duration::from_secs_f64(plan.reserved_seconds.min((window_seconds + plan.link_seconds) / 2.0))
+    /// Gives the planner the private loop's defaults.
+    pub(super) fn enable_privacy(&mut self, layout: &ModelLayout) {
+        let routers = layout.get_tensors().iter().filter(|tensor| matches!(tensor.role, TensorRole::Router { .. }));
+        self.planner.router_bytes = routers.map(|tensor| 4 * tensor.shape.iter().product::<u64>()).sum();
+        (self.planner.is_private, self.planner.encoding) = (true, None);
+        self.planner.margin_seconds = PRIVATE_MARGIN_SECONDS;
+    }
+
+    pub(super) fn select_private_format(&self) -> Option<WeightsFormat> {
+        let experts = Vec::from_iter((0..self.planner.expert_bytes.len() as u32).map(ExpertIndex));
+        self.planner.is_private.then(|| self.planner.select_weights_format(&self.round, &experts))
+    }
+
+    pub(super) fn plan_background_download(&self, window: Duration) -> BackgroundPlan {
+        self.planner.plan_background_download(&self.round, window.as_secs_f64())
+    }
+
+    pub(super) fn plan_release(&self, tokens: &TokenCounts, window: Duration) -> ReleasePlan {
+        let (priorities, window_seconds) = (widen_counts(tokens), window.as_secs_f64());
+        self.planner.plan_release(&self.round, &ReleaseDemand { priorities, window_seconds, ..Default::default() })
     }
 
     /// `lead_seconds` is when the workload ends the training. Like the PyTorch loop, a site with a fixed training time

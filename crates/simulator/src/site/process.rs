@@ -15,7 +15,7 @@ use moefed_protocol::privacy::PrivacyMode;
 use moefed_protocol::{Encoding, ModelLayout, Receipt, Version};
 use parking_lot::Mutex;
 
-use super::training::{TrainingInput, generate_deltas};
+use super::training::{TrainedDeltas, TrainingInput, generate_deltas};
 use super::transport::{Exchange, PendingCrash, RecordingTransport};
 use super::{SitePlan, SitePlanner, emit_event, emit_line};
 use crate::history::{Decision, PrepareRecord, SiteEvent, SubmissionKey, SyncRecord, get_unix_seconds};
@@ -85,14 +85,14 @@ impl Observer for TimingObserver {
     }
 }
 
-struct SimulatedSite<'a> {
+pub(super) struct SimulatedSite<'a> {
     plan: &'a SitePlan,
-    client: Site,
+    pub client: Site,
     layout: Arc<ModelLayout>,
     state_directory: PathBuf,
-    transport: Arc<RecordingTransport>,
+    pub transport: Arc<RecordingTransport>,
     observer: Arc<TimingObserver>,
-    planner: Mutex<SitePlanner>,
+    pub planner: Mutex<SitePlanner>,
 }
 
 impl<'a> SimulatedSite<'a> {
@@ -117,7 +117,19 @@ impl<'a> SimulatedSite<'a> {
         let state_directory = config.state_directory.clone();
         let client = Site::open(config, options, Arc::new(OsFileSystem), transport.clone()).await?;
         let layout = client.get_layout().await?;
-        let planner = SitePlanner::new(plan.model, plan.encoding).into();
+        let mut planner = SitePlanner::new(plan.model, plan.encoding);
+        if plan.is_private {
+            planner.enable_privacy(&layout);
+            client.keep_whole_version();
+            if plan.link.uplink_mbps.is_some() && client.get_link_rates().uplink_bytes_per_second.is_none() {
+                client.measure_uplink().await?;
+                transport.take_transferred_bytes();
+            }
+            planner.round = (&client.get_round().await?).into();
+            planner.round.duration_seconds = plan.round_seconds;
+            planner.planner.link_rates = client.get_link_rates();
+        }
+        let planner = planner.into();
         Ok(Self { plan, client, layout, state_directory, transport, observer, planner })
     }
 
@@ -158,7 +170,10 @@ impl<'a> SimulatedSite<'a> {
         submission: &WorkloadSubmission,
         may_omit_experts: bool,
     ) -> anyhow::Result<Decision> {
-        let (mut sync, submission) = self.sync_weights(key, submission, may_omit_experts).await?;
+        let (sync, submission) = self.sync_weights(key, submission, may_omit_experts).await?;
+        if self.plan.is_private {
+            return self.run_private_round(key, &submission, sync).await;
+        }
         let (training_started_at, base_version, downloaded_bytes) =
             (Instant::now(), sync.version, sync.downloaded_bytes);
         // Generating deltas at once would take the processors from the syncs of the other sites on this machine.
@@ -169,6 +184,28 @@ impl<'a> SimulatedSite<'a> {
         };
         let spare_duration = plan_training(max_upload_bytes as u64).0.saturating_duration_since(training_started_at);
         tokio::time::sleep((spare_duration / 4).min(Duration::from_secs_f64(self.plan.round_seconds / 10.0))).await;
+        let deltas = self.train_experts(key, &submission, sync).await?;
+        let encoding = self.plan.encoding;
+        let delta_bytes = self.plan.model.get_submission_bytes(submission.tokens.0.len());
+        let upload_bytes = deltas.estimated_encoded_bytes;
+        self.planner.lock().planner.encoded_fractions = vec![(encoding, upload_bytes as f64 / delta_bytes as f64)];
+        let (training_end, advance) = plan_training(upload_bytes);
+        // A real site does this beside its training, so a slow answer must not prolong that.
+        tokio::time::timeout_at(training_end.into(), self.client.maintain_spool()).await.unwrap_or(Ok(()))?;
+        tokio::time::sleep_until(training_end.into()).await;
+        let input =
+            SubmissionInput { base_version, tokens: submission.tokens.clone(), encoding, deltas: Arc::new(deltas) };
+        let decision = self.submit_deltas(key, &submission, input, None).await?;
+        Ok(Decision { schedule_advance_seconds: advance.as_secs_f64(), ..decision })
+    }
+
+    /// Generates the deltas, and completes and records `sync`.
+    pub(super) async fn train_experts(
+        &self,
+        key: SubmissionKey,
+        submission: &WorkloadSubmission,
+        mut sync: SyncRecord,
+    ) -> anyhow::Result<TrainedDeltas> {
         let generation_started_at = Instant::now();
         let stripes = self.layout.list_submission_stripes(submission.tokens.iterate_experts());
         let delta_bytes = stripes.iter().map(|stripe| self.layout.get_stripe(*stripe).get_f32_bytes() as u64).sum();
@@ -177,7 +214,7 @@ impl<'a> SimulatedSite<'a> {
         let input = TrainingInput {
             generator,
             key,
-            base_version,
+            base_version: sync.version,
             stripes: &stripes,
             delta_bytes,
             encoding,
@@ -188,33 +225,7 @@ impl<'a> SimulatedSite<'a> {
         sync.weights_digest = deltas.weights_digest;
         sync.generation_seconds = generation_started_at.elapsed().as_secs_f64();
         emit_event(key, SiteEvent::Synced(sync));
-        let upload_bytes = deltas.estimated_encoded_bytes;
-        self.planner.lock().planner.encoded_fractions = vec![(encoding, upload_bytes as f64 / delta_bytes as f64)];
-        let (training_end, advance) = plan_training(upload_bytes);
-        if self.plan.is_private {
-            let deltas = Arc::new(deltas);
-            let input = SubmissionInput { base_version, tokens: submission.tokens.clone(), encoding, deltas };
-            let release_at = match submission.finish_before_close_seconds {
-                Some(0.0..) => self.get_deadline(base_version).map(|deadline| {
-                    let window_seconds = deadline.saturating_duration_since(training_started_at).as_secs_f64();
-                    deadline - self.planner.lock().plan_release(&submission.tokens, window_seconds)
-                }),
-                _ => None,
-            };
-            self.client.maintain_spool().await?;
-            let upload_at = Some(release_at.unwrap_or(training_end));
-            let decision = self.submit_deltas(key, &submission, input, delta_bytes, upload_at).await?;
-            let deadline = release_at.and(self.get_deadline(base_version));
-            let unused_reserve = deadline.map_or(Duration::ZERO, |it| it.saturating_duration_since(Instant::now()));
-            return Ok(Decision { schedule_advance_seconds: unused_reserve.as_secs_f64(), ..decision });
-        }
-        // A real site does this beside its training, so a slow answer must not prolong that.
-        tokio::time::timeout_at(training_end.into(), self.client.maintain_spool()).await.unwrap_or(Ok(()))?;
-        tokio::time::sleep_until(training_end.into()).await;
-        let input =
-            SubmissionInput { base_version, tokens: submission.tokens.clone(), encoding, deltas: Arc::new(deltas) };
-        let decision = self.submit_deltas(key, &submission, input, delta_bytes, None).await?;
-        Ok(Decision { schedule_advance_seconds: advance.as_secs_f64(), ..decision })
+        Ok(deltas)
     }
 
     /// Also returns `submission` with the experts that the planner selected. Leaves `weights_digest` and
@@ -236,12 +247,8 @@ impl<'a> SimulatedSite<'a> {
             record = Some(planner.select_experts(&self.client, submission)).filter(|_| may_omit_experts);
             record.as_ref().map(|record| record.experts.clone())
         };
-        let format = self.plan.weights_format;
+        let format = self.planner.lock().select_private_format().unwrap_or(self.plan.weights_format);
         let outcome = self.client.sync_selection(min_version, Some(&experts), format, select_experts).await?;
-        if self.plan.is_private {
-            let all_experts = (0..self.plan.model.expert_count).map(moefed_protocol::ExpertIndex).collect();
-            self.client.fetch_experts(outcome.version, &all_experts).await?;
-        }
         let mut submission = submission.clone();
         if let Some(record) = record {
             submission.tokens = self.planner.lock().record_round(&submission.tokens, &record.experts);
@@ -250,12 +257,9 @@ impl<'a> SimulatedSite<'a> {
             }
         }
         let downloads = std::mem::take(&mut self.transport.exchange.lock().downloaded_bytes);
-        let stripes = self.layout.list_submission_stripes(submission.tokens.iterate_experts());
-        let mut roundings = self.client.list_synced_roundings();
-        roundings.retain(|stripe, _| stripes.binary_search(stripe).is_ok());
         let sync = SyncRecord {
             version: outcome.version,
-            roundings,
+            roundings: self.client.list_synced_roundings(),
             downloaded_bytes: downloads.values().sum(),
             downloaded_stripes: downloads.into_keys().collect(),
             requested_at,
@@ -271,7 +275,7 @@ impl<'a> SimulatedSite<'a> {
         Ok((sync, submission))
     }
 
-    fn get_deadline(&self, base_version: Version) -> Option<Instant> {
+    pub(super) fn get_deadline(&self, base_version: Version) -> Option<Instant> {
         Some(self.client.get_deadline(base_version)?.into_std() - Duration::from_secs_f64(self.plan.link.rtt_ms / 2e3))
     }
 
@@ -313,16 +317,17 @@ impl<'a> SimulatedSite<'a> {
         started_at + Duration::from_secs_f64((window.as_secs_f64() - margin_seconds - upload_seconds).max(0.0))
     }
 
-    async fn submit_deltas(
+    /// A private step is encoded at once, and uploaded at `release_at`.
+    pub(super) async fn submit_deltas(
         &self,
         key: SubmissionKey,
         submission: &WorkloadSubmission,
         input: SubmissionInput,
-        delta_bytes: u64,
         release_at: Option<Instant>,
     ) -> anyhow::Result<Decision> {
         let (base_version, requested_encoding) = (input.base_version, input.encoding);
         let deltas = input.deltas.clone();
+        let delta_bytes = self.plan.model.get_submission_bytes(submission.tokens.0.len());
         {
             let mut exchange = self.transport.exchange.lock();
             (exchange.upload_started_at, exchange.commit_sent_at) = (None, None);

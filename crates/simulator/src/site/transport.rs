@@ -128,17 +128,17 @@ impl RecordingTransport {
         Self { https, link, reported_bytes, payloads, remote_addresses, request_durations, exchange }
     }
 
-    pub fn emit_transferred_bytes(&self, key: SubmissionKey) {
+    /// Returns the bytes that the link has sent and received since the previous call.
+    pub fn take_transferred_bytes(&self) -> (u64, u64) {
         let totals = (self.link.get_sent_bytes(), self.link.get_received_bytes());
         let reported = std::mem::replace(&mut *self.reported_bytes.lock(), totals);
-        emit_event(
-            key,
-            SiteEvent::Transferred {
-                sent_bytes: totals.0 - reported.0,
-                received_bytes: totals.1 - reported.1,
-                payloads: std::mem::take(&mut self.payloads.lock()),
-            },
-        );
+        (totals.0 - reported.0, totals.1 - reported.1)
+    }
+
+    pub fn emit_transferred_bytes(&self, key: SubmissionKey) {
+        let (sent_bytes, received_bytes) = self.take_transferred_bytes();
+        let payloads = std::mem::take(&mut *self.payloads.lock());
+        emit_event(key, SiteEvent::Transferred { sent_bytes, received_bytes, payloads });
         emit_event(key, SiteEvent::Requested(std::mem::take(&mut self.request_durations.lock())));
     }
 

@@ -56,10 +56,6 @@ pub(super) fn check_syncs(history: &History, expected: &ExpectedVersions, violat
     for (SubmissionKey { round, site }, submission) in &history.submissions {
         let state = sites.entry(*site).or_default();
         let stripes = history.layout.list_submission_stripes(submission.plan.tokens.iterate_experts());
-        let requested_stripes = match history.start.workload.private {
-            true => history.layout.iterate_stripes().collect(),
-            false => stripes.clone(),
-        };
         let mut report = |promise: Promise, evidence: String| {
             violations.push(promise.create_violation(format!("site {site}, workload round {round}: {evidence}")));
         };
@@ -67,7 +63,7 @@ pub(super) fn check_syncs(history: &History, expected: &ExpectedVersions, violat
         state.highest_version = state.highest_version.max(Version(round.0 - 1));
         for event in &submission.events {
             match event {
-                SiteEvent::Synced(sync) => check_sync(sync, &stripes, &requested_stripes, expected, state, &mut report),
+                SiteEvent::Synced(sync) => check_sync(sync, &stripes, expected, state, &mut report),
                 SiteEvent::Crashed { loses_state: true } => state.cached_hashes.clear(),
                 _ => {}
             }
@@ -78,7 +74,6 @@ pub(super) fn check_syncs(history: &History, expected: &ExpectedVersions, violat
 fn check_sync(
     sync: &SyncRecord,
     stripes: &[StripeIndex],
-    requested_stripes: &[StripeIndex],
     expected: &ExpectedVersions,
     state: &mut SiteState,
     report: &mut impl FnMut(Promise, String),
@@ -98,8 +93,7 @@ fn check_sync(
         report(Promise::ConsistentSnapshot, format!("its weights differ from the recomputed version {version}"));
     }
     let is_needed = |stripe: &StripeIndex| {
-        requested_stripes.binary_search(stripe).is_ok()
-            && state.cached_hashes.get(stripe) != Some(&version_hashes[stripe.to_usize()])
+        stripes.binary_search(stripe).is_ok_and(|index| state.cached_hashes.get(stripe) != Some(&hashes[index]))
     };
     let needless_stripes: Vec<u32> =
         sync.downloaded_stripes.iter().filter(|stripe| !is_needed(stripe)).map(|stripe| stripe.0).collect();
@@ -109,5 +103,5 @@ fn check_sync(
             format!("downloaded stripes {needless_stripes:?} of version {version}, which it held or did not request"),
         );
     }
-    state.cached_hashes.extend(requested_stripes.iter().map(|stripe| (*stripe, version_hashes[stripe.to_usize()])));
+    state.cached_hashes.extend(stripes.iter().copied().zip(hashes));
 }
