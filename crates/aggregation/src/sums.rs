@@ -91,9 +91,12 @@ impl RunningSum {
     }
 
     fn update_reservation(&mut self) {
-        if let Some(reservation) = &mut self.reservation
-            && !reservation.try_resize(self.aggregator.get_memory_bytes())
-        {
+        let Some(reservation) = &mut self.reservation else { return };
+        if reservation.try_resize(self.aggregator.get_memory_bytes()) {
+            return;
+        }
+        self.aggregator.add_deferred_chunks();
+        if !reservation.try_resize(self.aggregator.get_memory_bytes()) {
             // No round has this number, so the stripe is summed at the close.
             self.round = Version(0);
             self.aggregator.clear_chunks();

@@ -11,7 +11,7 @@ use criterion::{Criterion, Throughput, criterion_group, criterion_main};
 use moefed_codec::{InstructionSet, WeightQuantizer, encode_delta};
 use moefed_merge::{DeltaLimits, Deltas, StripeSum, SumChange};
 use moefed_protocol::api::Precision;
-use moefed_protocol::{Encoding, MergePolicy};
+use moefed_protocol::{Encoding, FeatureLevel, MergePolicy};
 use synthetic::{STRIPE_LENGTH, Training, copy_as_bf16, generate_training};
 
 /// A replica's work for one chunk: decode, validate and add. The chunk, the base and the sum are out of cache.
@@ -51,7 +51,7 @@ fn measure_ingest(criterion: &mut Criterion) {
 
 fn encode_copy(instruction_set: InstructionSet, weights: &[f32], held: Option<&[f32]>) -> Vec<u8> {
     let quantizer = WeightQuantizer { instruction_set, tensor_ranges: Vec::from_iter(Some(0..weights.len())) };
-    quantizer.encode_weights(weights, Precision(5), held).1
+    quantizer.encode_weights(weights, Precision(5), held, FeatureLevel::LATEST).1
 }
 
 /// Each encoding on 2 MB of stripes, which stay in the last-level cache. It also prints the bits per parameter.

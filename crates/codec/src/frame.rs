@@ -12,7 +12,7 @@ use crate::huffman::Code;
 use crate::level_reader::LevelFrame;
 use crate::levels::{self, Levels};
 use crate::model::{BaseUlp, IntegerDifference, TrailingZeros};
-use crate::{CodecError, InstructionSet, lossy, stream};
+use crate::{CodecError, InstructionSet, lossy, planes, stream};
 
 pub const FORMAT_VERSION: u8 = 1;
 const CHECKSUM_OFFSET: usize = 6;
@@ -28,10 +28,12 @@ pub enum Method {
     Int8 = 5,
     Levels = 6,
     LevelDifference = 7,
+    Planes = 8,
+    PlaneDifference = 9,
 }
 
 impl Method {
-    const ALL: [Self; 8] = [
+    const ALL: [Self; 10] = [
         Self::Raw,
         Self::TrailingZeros,
         Self::BaseUlp,
@@ -40,6 +42,8 @@ impl Method {
         Self::Int8,
         Self::Levels,
         Self::LevelDifference,
+        Self::Planes,
+        Self::PlaneDifference,
     ];
 
     pub fn get_required_level(self) -> FeatureLevel {
@@ -51,11 +55,23 @@ impl Method {
             | Self::Bf16Difference
             | Self::Int8 => FeatureLevel::V1,
             Self::Levels | Self::LevelDifference => FeatureLevel::V2,
+            Self::Planes | Self::PlaneDifference => FeatureLevel::V5,
         }
     }
 
     pub fn requires_base(self) -> bool {
-        matches!(self, Self::BaseUlp | Self::F32Difference | Self::Bf16Difference | Self::LevelDifference)
+        matches!(
+            self,
+            Self::BaseUlp | Self::F32Difference | Self::Bf16Difference | Self::LevelDifference | Self::PlaneDifference
+        )
+    }
+
+    pub fn has_planes(self) -> bool {
+        matches!(self, Self::Planes | Self::PlaneDifference)
+    }
+
+    pub fn has_levels(self) -> bool {
+        matches!(self, Self::Levels | Self::LevelDifference) || self.has_planes()
     }
 }
 
@@ -161,10 +177,25 @@ pub fn encode_levels(
     levels: &Levels,
     values: &[f32],
     base: Option<&[f32]>,
+    feature_level: FeatureLevel,
 ) -> Option<Vec<u8>> {
-    let mut frame = create_header(if base.is_some() { Method::LevelDifference } else { Method::Levels }, values, 0);
-    let is_complete =
-        !levels.blocks.is_empty() && levels::encode_body(instruction_set, levels, values, base, &mut frame);
+    if levels.blocks.is_empty() {
+        return None;
+    }
+    let has_planes = feature_level >= Method::Planes.get_required_level()
+        && planes::is_suitable(instruction_set, cast_slice(&levels.words));
+    let method = match (has_planes, base) {
+        (false, None) => Method::Levels,
+        (false, Some(_)) => Method::LevelDifference,
+        (true, None) => Method::Planes,
+        (true, Some(_)) => Method::PlaneDifference,
+    };
+    let mut frame = create_header(method, values, 0);
+    levels::encode_blocks(instruction_set, &levels.blocks, values, base, &mut frame);
+    if has_planes {
+        planes::encode_stream(instruction_set, levels.iterate_stored_levels(), &mut frame);
+    }
+    let is_complete = has_planes || levels::encode_huffman_levels(instruction_set, &levels.words, &mut frame);
     (is_complete && frame.len() < HEADER_BYTES + size_of_val(values)).then(|| {
         let checksum = compute_byte_checksum(&frame).to_le_bytes();
         [&frame[..CHECKSUM_OFFSET], &checksum, &frame[HEADER_BYTES..]].concat()
@@ -193,17 +224,18 @@ fn parse_stripe_header(encoded: &[u8], expected: usize) -> Result<(Header, &[u8]
     }
 }
 
-/// Returns `None` if the method is not [`Method::Levels`].
+/// Returns `None` if the method has no levels, or requires a base.
 pub fn parse_levels(
     instruction_set: InstructionSet,
     encoded: &[u8],
     parameter_count: usize,
 ) -> Result<Option<LevelFrame<'_>>, CodecError> {
-    let (Header { method: Method::Levels, checksum, .. }, body) = parse_stripe_header(encoded, parameter_count)? else {
+    let (Header { method, checksum, .. }, body) = parse_stripe_header(encoded, parameter_count)?;
+    if !method.has_levels() || method.requires_base() {
         return Ok(None);
-    };
+    }
     compare_checksums(compute_byte_checksum(encoded), checksum)?;
-    LevelFrame::parse(instruction_set, body, None, parameter_count).map(Some)
+    LevelFrame::parse(instruction_set, method, body, None, parameter_count).map(Some)
 }
 
 pub fn decode_frame(
@@ -222,10 +254,11 @@ pub fn decode_frame(
     match method {
         Method::Raw if body.len() == size_of_val(output) => cast_slice_mut(output).copy_from_slice(body),
         Method::Raw => return Err(CodecError::RawLengthMismatch { actual: body.len(), expected: size_of_val(output) }),
-        Method::Levels | Method::LevelDifference => {
+        _ if method.has_levels() => {
             compare_checksums(compute_byte_checksum(encoded), checksum)?;
             let base = base.filter(|_| method.requires_base());
-            return LevelFrame::parse(instruction_set, body, base, parameter_count)?.decode_values(base, output);
+            return LevelFrame::parse(instruction_set, method, body, base, parameter_count)?
+                .decode_values(base, output);
         }
         Method::Int8 => {
             let scale_bytes = size_of::<lossy::Scale>() * parameter_count.div_ceil(lossy::BLOCK_LENGTH);

@@ -1,4 +1,4 @@
-//! The body of methods 6 and 7: blocks of integer levels, each with a step, between values that are sent exactly.
+//! The body of methods 6 to 9: blocks of integer levels, each with a step, between values that are sent exactly.
 //!
 //! The body describes its own blocks, so a decoder needs no model layout. `quantizer` chooses them, and `level_reader`
 //! decodes them.
@@ -48,6 +48,12 @@ impl Levels {
         self.blocks.push(block);
         &mut self.words[start..]
     }
+
+    /// Yields those of each block.
+    pub fn iterate_stored_levels(&self) -> impl Iterator<Item = &[i32]> {
+        let levels = bytemuck::cast_slice(&self.words);
+        self.blocks.iter().scan(levels, |levels, block| levels.split_off(..block.count_stored_levels()))
+    }
 }
 
 impl LevelBlock {
@@ -81,31 +87,37 @@ pub fn count_stream_levels(level_count: usize) -> usize {
     if level_count < MIN_STREAM_LEVEL_COUNT { 0 } else { level_count - level_count % LANE_COUNT }
 }
 
-/// Appends `levels`, and the `values` outside their blocks, to `output`. Returns false if the levels do not compress.
-pub fn encode_body(
+/// Appends the table of `blocks`, and the `values` outside them, to `output`.
+pub fn encode_blocks(
     instruction_set: InstructionSet,
-    levels: &Levels,
+    blocks: &[LevelBlock],
     values: &[f32],
     base: Option<&[f32]>,
     output: &mut Vec<u8>,
-) -> bool {
-    let mut blocks = levels.blocks.iter();
-    for range in iterate_exact_ranges(&levels.blocks, values.len()) {
+) {
+    let mut remaining_blocks = blocks.iter();
+    for range in iterate_exact_ranges(blocks, values.len()) {
         let exact_entries = values[range].chunks(u16::MAX.into()).map(|values| (values.len(), EXACT_MARKER));
-        let entry = blocks.next().map(|block| (block.range.len(), ((block.step.to_bits() >> 16) as u16).to_le_bytes()));
+        let entry = remaining_blocks
+            .next()
+            .map(|block| (block.range.len(), ((block.step.to_bits() >> 16) as u16).to_le_bytes()));
         for (length, step) in exact_entries.chain(entry) {
             let length = u16::try_from(length).expect("a block has at most u16::MAX values");
             output.extend([length.to_le_bytes(), step].as_flattened());
         }
     }
-    let exact_values = collect_exact_values(&levels.blocks, values);
+    let exact_values = collect_exact_values(blocks, values);
     if !exact_values.is_empty() {
-        let exact_base = base.map(|base| collect_exact_values(&levels.blocks, base));
+        let exact_base = base.map(|base| collect_exact_values(blocks, base));
         let nested_frame = instruction_set.encode_weights(&exact_values, exact_base.as_deref());
         output.extend(u32::try_from(nested_frame.len()).expect("a stripe is below 4 GiB").to_le_bytes());
         output.extend(nested_frame);
     }
-    let (stream_words, other_words) = levels.words.split_at(count_stream_levels(levels.words.len()));
+}
+
+/// Appends the levels of methods 6 and 7 to `output`. Returns false if they do not compress.
+pub fn encode_huffman_levels(instruction_set: InstructionSet, words: &[u32], output: &mut Vec<u8>) -> bool {
+    let (stream_words, other_words) = words.split_at(count_stream_levels(words.len()));
     for word in other_words {
         let byte = i8::try_from(*word as i32).unwrap_or(WIDE_LEVEL_MARKER);
         output.push(byte as u8);

@@ -6,7 +6,8 @@
 //! - Decoding never panics, and succeeds only if the checksum that the encoder computed matches.
 //!
 //! A value passes through `model` (key and raw bits), `huffman` (key to code) and `stream` (bits to bytes). `frame`
-//! adds the header and selects the model. `quantizer` first turns values into integers, which `levels` stores.
+//! adds the header and selects the model. `quantizer` first turns values into integers, which `levels` stores,
+//! in such a stream or, if most are 0, in `planes`.
 
 #[cfg(not(target_endian = "little"))]
 compile_error!("moefed-codec requires a little-endian target");
@@ -18,6 +19,7 @@ mod level_reader;
 mod levels;
 mod lossy;
 mod model;
+mod planes;
 mod quantizer;
 mod simd;
 mod stream;
@@ -27,8 +29,9 @@ use moefed_protocol::limits::MAX_ABS_DELTA;
 use moefed_protocol::{Encoding, FeatureLevel};
 
 pub use error::CodecError;
-pub use level_reader::{LevelFrame, LevelReader, Run};
+pub use level_reader::{LevelFrame, LevelReader, Run, RunLevels};
 pub use lossy::{round_to_bf16, round_to_bf16_except};
+pub use planes::LevelSizes;
 pub use quantizer::WeightQuantizer;
 pub use simd::InstructionSet;
 
@@ -86,7 +89,7 @@ pub fn parse_levels(encoded: &[u8], parameter_count: usize) -> Result<Option<Lev
 
 /// Returns whether the header is that of a quantized chunk.
 pub fn has_levels(encoded: &[u8]) -> bool {
-    frame::parse_header(encoded).is_ok_and(|(header, _)| header.method == Method::Levels)
+    frame::parse_header(encoded).is_ok_and(|(header, _)| header.method.has_levels() && !header.method.requires_base())
 }
 
 /// Encodes any bit patterns losslessly, as differences from `held` if that is smaller.
@@ -154,7 +157,7 @@ impl InstructionSet {
             Encoding::Int8 if lossy::can_round(deltas, exact_ranges) => frame::encode_int8(self, deltas, exact_ranges),
             Encoding::Quantized => {
                 let levels = quantizer::quantize_deltas(self, deltas, &list_ranges(quantizer::is_quantizable), options);
-                frame::encode_levels(self, &levels, deltas, None).unwrap_or_else(encode_lossless)
+                frame::encode_levels(self, &levels, deltas, None, options.feature_level).unwrap_or_else(encode_lossless)
             }
             _ => encode_lossless(),
         }

@@ -11,7 +11,7 @@ use std::ops::{Range, RangeInclusive};
 
 use moefed_protocol::api::Precision;
 use moefed_protocol::layout::Slice;
-use moefed_protocol::{ModelLayout, StripeIndex, TensorRole};
+use moefed_protocol::{FeatureLevel, ModelLayout, StripeIndex, TensorRole};
 
 use crate::levels::{
     LevelBlock, Levels, MAX_WEIGHT_LEVEL, MIN_BLOCK_LENGTH, STEP_RANGE, compute_weight_level, round_to_level,
@@ -39,6 +39,12 @@ const DEFAULT_DIGIT: i32 = 9;
 /// A tensor with this digit is not rounded.
 const EXACT_DIGIT: i32 = 1;
 const DIGIT_COUNT: usize = 16;
+/// Like [`MAX_STEP_PER_UPDATE`], if the update was mostly noise. The copy's error is then 0.7 to 1.4 times the update.
+const MAX_STEP_PER_NOISY_UPDATE: f64 = 6.0;
+/// A [`Precision`] with this lowest digit is that of noisy weights. Its other digits belong to the tensors.
+const NOISY_MARKER: u64 = 2;
+/// Such a precision stores each digit minus the start of this range.
+const NOISY_DIGIT_RANGE: RangeInclusive<i32> = -4..=11;
 /// Adding a subnormal term to a sum of at least this value never changes it.
 const INITIAL_SUM: f32 = 1.0 / (1u128 << 100) as f32;
 /// Vectors up to this length, such as biases and the gains of a normalization, are downloaded exactly.
@@ -135,6 +141,15 @@ fn get_digit(precision: Precision, index: usize) -> i32 {
     (precision.0 >> (4 * index) & 15) as i32
 }
 
+/// Yields the digit of each tensor, without end, or `None` for one that stays exact.
+fn iterate_tensor_digits(precision: Precision) -> impl Iterator<Item = Option<i32>> {
+    let is_noisy = precision.0 & 15 == NOISY_MARKER;
+    (usize::from(is_noisy)..DIGIT_COUNT).cycle().map(move |index| match get_digit(precision, index) {
+        digit if is_noisy => Some(digit + NOISY_DIGIT_RANGE.start()),
+        digit => (digit != EXACT_DIGIT).then_some(digit),
+    })
+}
+
 fn join_digits(digits: [i32; DIGIT_COUNT]) -> Precision {
     Precision(digits.into_iter().rfold(0, |number, digit| number << 4 | digit as u64))
 }
@@ -171,21 +186,43 @@ impl WeightQuantizer {
         dispatch!(self.instruction_set, |_simd| { compute_mean(values, f32::abs) })
     }
 
+    /// Yields for each tensor the digit of the largest step that is at most `step_per_update` times its mean update.
+    fn iterate_update_digits(
+        &self,
+        weights: &[f32],
+        previous: &[f32],
+        step_per_update: f64,
+    ) -> impl Iterator<Item = i32> {
+        self.tensor_ranges.iter().map(move |range| {
+            let (weights, previous) = (&weights[range.clone()], &previous[range.clone()]);
+            if weights.iter().zip(previous).all(|(weight, previous)| weight - previous == 0.0) {
+                return DEFAULT_DIGIT;
+            }
+            let mean_update = dispatch!(self.instruction_set, |_simd| {
+                compute_pairwise_mean(weights, previous, |weight, previous| (weight - previous).abs())
+            });
+            get_exponent(self.compute_mean_magnitude(weights)) - get_exponent(step_per_update * mean_update)
+        })
+    }
+
     /// Returns the precision at which the update from `previous` to `weights` takes about two bits a parameter.
     pub fn select_precision(&self, weights: &[f32], previous: Option<&[f32]>) -> Precision {
         let mut digits = [0; DIGIT_COUNT];
-        for (range, index) in self.tensor_ranges.iter().zip((0..DIGIT_COUNT).cycle()) {
-            let (weights, previous) = (&weights[range.clone()], &previous.unwrap_or(weights)[range.clone()]);
-            let digit = match weights.iter().zip(previous).any(|(weight, previous)| weight - previous != 0.0) {
-                true => {
-                    let mean_update = dispatch!(self.instruction_set, |_simd| {
-                        compute_pairwise_mean(weights, previous, |weight, previous| (weight - previous).abs())
-                    });
-                    get_exponent(self.compute_mean_magnitude(weights)) - get_exponent(MAX_STEP_PER_UPDATE * mean_update)
-                }
-                false => DEFAULT_DIGIT,
-            };
+        let tensor_digits = self.iterate_update_digits(weights, previous.unwrap_or(weights), MAX_STEP_PER_UPDATE);
+        for (digit, index) in tensor_digits.zip((0..DIGIT_COUNT).cycle()) {
             digits[index] = digits[index].max(digit.clamp(*DIGIT_RANGE.start(), *DIGIT_RANGE.end()));
+        }
+        join_digits(digits)
+    }
+
+    /// For an update in which every delta had privacy noise. It then takes about one bit a parameter, however large it is.
+    /// A node below feature level 5 would misread the result.
+    pub fn select_noisy_precision(&self, weights: &[f32], previous: &[f32]) -> Precision {
+        let (mut digits, (min_digit, max_digit)) = ([0; DIGIT_COUNT], NOISY_DIGIT_RANGE.into_inner());
+        digits[0] = NOISY_MARKER as i32;
+        let tensor_digits = self.iterate_update_digits(weights, previous, MAX_STEP_PER_NOISY_UPDATE);
+        for (digit, index) in tensor_digits.zip((1..DIGIT_COUNT).cycle()) {
+            digits[index] = digits[index].max(digit.min(max_digit) - min_digit);
         }
         join_digits(digits)
     }
@@ -200,11 +237,8 @@ impl WeightQuantizer {
     /// A tensor stays exact if it is all zero or has a weight that is not finite, and a block if a level is too large.
     fn list_blocks(&self, weights: &[f32], precision: Precision) -> Vec<LevelBlock> {
         let mut blocks = Vec::new();
-        for (range, index) in self.tensor_ranges.iter().zip((0..DIGIT_COUNT).cycle()) {
-            let digit = get_digit(precision, index);
-            if digit == EXACT_DIGIT {
-                continue;
-            }
+        for (range, digit) in self.tensor_ranges.iter().zip(iterate_tensor_digits(precision)) {
+            let Some(digit) = digit else { continue };
             let exponent = get_exponent(self.compute_mean_magnitude(&weights[range.clone()])) - digit;
             let step = f32::from_bits(((exponent + 127).clamp(0, 255) as u32) << 23);
             let is_in_range = |range: &Range<usize>| {
@@ -255,9 +289,16 @@ impl WeightQuantizer {
     }
 
     /// Returns the rounded copy and its encoding against `held`, which may be any values that the receiver has.
-    pub fn encode_weights(&self, weights: &[f32], precision: Precision, held: Option<&[f32]>) -> (Vec<f32>, Vec<u8>) {
+    /// `feature_level` is the receiver's, and does not affect the copy.
+    pub fn encode_weights(
+        &self,
+        weights: &[f32],
+        precision: Precision,
+        held: Option<&[f32]>,
+        feature_level: FeatureLevel,
+    ) -> (Vec<f32>, Vec<u8>) {
         let (copy, levels) = self.quantize_weights(weights, precision, held);
-        let encoded = frame::encode_levels(self.instruction_set, &levels, &copy, held);
+        let encoded = frame::encode_levels(self.instruction_set, &levels, &copy, held, feature_level);
         let encoded = encoded.unwrap_or_else(|| self.instruction_set.encode_weights(&copy, held));
         (copy, encoded)
     }

@@ -26,7 +26,8 @@ fn round_matrix(get_scale: impl Fn(usize) -> f32, feature_level: FeatureLevel) -
         let mut decoded = vec![0.0; values.len()];
         let precision = quantizer.select_precision(values, Some(&decoded));
         let precision = quantizer.refine_precision(&layout, stripe, values, precision, feature_level);
-        decode_weights(&quantizer.encode_weights(values, precision, None).1, None, &mut decoded).unwrap();
+        decode_weights(&quantizer.encode_weights(values, precision, None, FeatureLevel::LATEST).1, None, &mut decoded)
+            .unwrap();
         copy.extend(decoded);
     }
     (weights, copy)

@@ -3,11 +3,12 @@
 mod synthetic;
 
 use moefed_codec::{
-    CodecError, InstructionSet, WeightQuantizer, decode_delta, encode_delta, encode_weights, requires_base,
+    CodecError, DeltaOptions, InstructionSet, WeightQuantizer, decode_delta, encode_delta, encode_weights,
+    requires_base,
 };
 use moefed_fuzzing::run_mutants;
-use moefed_protocol::Encoding;
 use moefed_protocol::api::Precision;
+use moefed_protocol::{Encoding, FeatureLevel};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use synthetic::{STRIPE_LENGTH, Training, copy_as_bf16, generate_training};
 
@@ -19,6 +20,7 @@ fn encode_with_each_method(length: usize) -> Vec<(Vec<u8>, Vec<f32>)> {
     let bf16_base = copy_as_bf16(&base);
     let quantizer =
         WeightQuantizer { instruction_set: InstructionSet::detect(), tensor_ranges: vec![0..20, 100..length] };
+    let noisy_options = DeltaOptions { noise_deviation: Some(4e-4), ..Encoding::Quantized.into() };
     let cases = vec![
         (encode_delta(&deltas, None, Encoding::Raw), base.clone()),
         (encode_delta(&deltas, None, Encoding::Lossless), base.clone()),
@@ -27,9 +29,11 @@ fn encode_with_each_method(length: usize) -> Vec<(Vec<u8>, Vec<f32>)> {
         (encode_weights(&copy_as_bf16(&trained), Some(&bf16_base)), bf16_base),
         (encode_delta(&deltas, None, Encoding::Int8), base.clone()),
         (encode_delta(&deltas, None, Encoding::Quantized), base.clone()),
-        (quantizer.encode_weights(&trained, Precision(6), Some(&base)).1, base),
+        (quantizer.encode_weights(&trained, Precision(6), Some(&base), FeatureLevel::V4).1, base.clone()),
+        (encode_delta(&deltas, None, noisy_options), base.clone()),
+        (quantizer.encode_weights(&trained, Precision(3), Some(&base), FeatureLevel::V5).1, base),
     ];
-    assert!(cases.iter().map(|(encoded, _)| encoded[1]).eq(0..8));
+    assert!(cases.iter().map(|(encoded, _)| encoded[1]).eq(0..10));
     cases
 }
 
@@ -67,7 +71,7 @@ fn seeded_mutations_give_an_error_or_the_original_values() {
         let (encoded, base) = &cases[index];
         let mut mutant = mutator.mutate_bytes(encoded);
         if let Some(method) = mutant.get_mut(1).filter(|_| mutator.choose_index(7) == 0) {
-            *method = mutator.choose_index(9) as u8;
+            *method = mutator.choose_index(11) as u8;
         }
         let decoded = decode_on_each_instruction_set(&mutant, base);
         decoded.map(|values| assert!(values == expected_values[index], "method {}", encoded[1])).is_ok()
@@ -104,7 +108,7 @@ fn errors_name_their_cause() {
     assert_eq!(get_error(&[], None, 1), CodecError::Truncated { section: "header" });
     assert!(!requires_base(&[]));
     assert_eq!(get_error_with_byte(0, 2), CodecError::UnsupportedVersion(2));
-    assert_eq!(get_error_with_byte(1, 8), CodecError::UnknownMethod(8));
+    assert_eq!(get_error_with_byte(1, 10), CodecError::UnknownMethod(10));
     assert!(matches!(get_error_with_byte(6, !encoded[6]), CodecError::ChecksumMismatch { .. }));
     assert_eq!(get_error_with_byte(10, 0x0f), CodecError::InvalidCodeTable);
     assert_eq!(get_error(&encoded, None, 7), CodecError::ParameterCountMismatch { actual: STRIPE_LENGTH, expected: 7 });

@@ -45,7 +45,7 @@ fn encode_copy(weights: &[f32], precision: Precision, held: Option<&[f32]>) -> (
     let copy = create_quantizer(weights.len()).round_weights(weights, precision);
     let encoded = run_on_each_instruction_set(|instruction_set| {
         WeightQuantizer { instruction_set, ..create_quantizer(weights.len()) }
-            .encode_weights(weights, precision, held)
+            .encode_weights(weights, precision, held, FeatureLevel::V4)
             .1
     });
     assert!(

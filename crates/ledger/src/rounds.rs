@@ -4,14 +4,16 @@
 //! versions are published in order. From feature level 3 on, no site waits for a version that cannot come: a round that
 //! refused a site's training closes even without a submission, and publishes unchanged weights.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use moefed_protocol::admin::AccountState;
 use moefed_protocol::instructions::{Reservation, ReservationMode, TrainingConfig};
 use moefed_protocol::round::{Contribution, Refusal, RoundRecord, compute_version_hash};
-use moefed_protocol::{ApiError, FeatureLevel, Hash, MergePolicy, RefusalReason, Settings, SubmissionId, Version};
+use moefed_protocol::{
+    ApiError, ExpertIndex, FeatureLevel, Group, Hash, MergePolicy, RefusalReason, Settings, SubmissionId, Version,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::archive::{ArchiveRecords, encode_value, format_round_key};
@@ -53,6 +55,10 @@ pub struct Round {
     /// The previous round is published, and `StartPeriod` has yet to say when. From feature level 5 on.
     #[serde(default, skip_serializing_if = "moefed_protocol::is_default")]
     pub awaits_period_start: bool,
+    /// Set by the close of a round in which a submission declared noise: the experts of the submissions that did not.
+    /// From feature level 5 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub experts_without_noise: Option<BTreeSet<ExpertIndex>>,
 }
 
 /// A revert that waits for the publication of the rounds before it.
@@ -63,6 +69,14 @@ pub(crate) struct Revert {
 }
 
 impl Round {
+    /// Returns whether the round is closed, and every delta for `group` declared noise.
+    pub fn is_noisy(&self, group: Group) -> bool {
+        self.experts_without_noise.as_ref().is_some_and(|experts| match group {
+            Group::Expert(expert) => !experts.contains(&expert),
+            Group::Gate | Group::Frozen => experts.is_empty(),
+        })
+    }
+
     /// Returns whether the deadline is so far ahead of `time_ms` that a skewed clock must have set it.
     pub fn is_deadline_skewed(&self, time_ms: u64) -> bool {
         self.deadline_ms.saturating_sub(time_ms) > 2 * self.duration_ms
@@ -263,13 +277,23 @@ impl Ledger {
         Ok(())
     }
 
+    fn list_experts_without_noise(&self, round: &Round) -> Option<BTreeSet<ExpertIndex>> {
+        let manifests = round.submissions.iter().map(|id| &self.submissions[id].manifest);
+        let has_noise = manifests.clone().any(|manifest| manifest.get_noise().is_some());
+        let others = manifests.filter(|manifest| manifest.get_noise().is_none());
+        (has_noise && self.feature_level >= FeatureLevel::V5)
+            .then(|| others.flat_map(|manifest| manifest.tokens.iterate_experts()).collect())
+    }
+
     fn close_open_round(&mut self, due_at_ms: u64, time_ms: u64, archive: &mut ArchiveRecords) {
         self.reserve_automatically();
         self.review_round_sizes();
         let closed_round = self.open_round;
         let uncounted_sites = self.list_uncounted_sites(&self.rounds[&closed_round]);
+        let experts_without_noise = self.list_experts_without_noise(&self.rounds[&closed_round]);
         let state = self.get_open_round_mut();
         state.uncounted_sites = uncounted_sites;
+        state.experts_without_noise = experts_without_noise;
         state.deadline_ms = due_at_ms;
         state.closed_at_ms = Some(time_ms);
         let has_waited = self.feature_level >= FeatureLevel::V3 && time_ms - due_at_ms > MAX_CADENCE_DELAY_MS;

@@ -49,6 +49,11 @@ impl Aggregator {
         self.sum.as_ref().map_or(min_bytes, StripeSum::get_memory_bytes)
     }
 
+    /// See [`StripeSum::add_deferred_chunks`].
+    pub fn add_deferred_chunks(&mut self) {
+        self.sum.iter_mut().for_each(StripeSum::add_deferred_chunks);
+    }
+
     pub fn get_chunks(&self) -> &ChunkSet {
         &self.chunks
     }

@@ -2,7 +2,7 @@
 //!
 //! A level's fixed-point delta is exactly the level times its step's, so a sum is the same in either form.
 
-use moefed_codec::{CodecError, LevelFrame, LevelReader, Run};
+use moefed_codec::{CodecError, LevelFrame, LevelReader, LevelSizes, Run, match_levels};
 use moefed_protocol::limits::MAX_ABS_DELTA;
 
 use crate::kernels::{self, FIXED_POINT_SCALE};
@@ -42,7 +42,6 @@ pub enum DeltaError {
     OutOfRange { index: usize, delta: f32, limit: f32 },
 }
 
-#[expect(clippy::large_enum_variant, reason = "one value exists at a time, on the stack")]
 enum Source<'a> {
     Values(&'a [f32]),
     Levels(LevelReader<'a>),
@@ -53,21 +52,22 @@ pub(crate) struct DeltaReader<'a> {
     limits: DeltaLimits,
     /// The values of levels that cannot be summed as levels, which only another client's encoder produces.
     converted_values: Vec<f32>,
+    pub has_converted_levels: bool,
     /// The number of deltas that have been returned.
     pub position: usize,
     pub magnitude: ChunkMagnitude,
 }
 
-/// Returns `None` unless each value is exact both as an f32 and as a fixed-point delta.
-fn measure_levels(levels: &[i32], step: f32) -> Option<ChunkMagnitude> {
-    let (max_level, level_squares) = kernels::measure_levels(levels);
-    let is_exact = max_level <= MAX_LEVEL
+/// Returns `None` unless each value is below `limit`, and is exact both as an f32 and as a fixed-point delta.
+fn measure_levels(sizes: LevelSizes, step: f32, limit: f32) -> Option<ChunkMagnitude> {
+    let largest_delta = sizes.max_magnitude as f32 * step;
+    let is_exact = sizes.max_magnitude <= MAX_LEVEL
         && step < MAX_ABS_DELTA
         && kernels::convert_to_fixed_point(step) as f64 == f64::from(step) * FIXED_POINT_SCALE;
-    is_exact.then(|| ChunkMagnitude {
-        largest_delta: max_level as f32 * step,
-        sum_of_squares: level_squares as f64 * f64::from(step) * f64::from(step),
-        delta_count: levels.len() as u64,
+    (is_exact && largest_delta < limit).then(|| ChunkMagnitude {
+        largest_delta,
+        sum_of_squares: sizes.sum_of_squares as f64 * f64::from(step) * f64::from(step),
+        delta_count: sizes.level_count as u64,
     })
 }
 
@@ -77,13 +77,28 @@ impl<'a> DeltaReader<'a> {
             Deltas::Values(values) => Source::Values(values),
             Deltas::Levels(frame) => Source::Levels(LevelReader::new(frame)),
         };
-        Self { source, limits, converted_values: Vec::new(), position: 0, magnitude: ChunkMagnitude::default() }
+        Self {
+            source,
+            limits,
+            converted_values: Vec::new(),
+            has_converted_levels: false,
+            position: 0,
+            magnitude: ChunkMagnitude::default(),
+        }
     }
 
     /// Validates and measures the deltas below index `end`.
     pub fn skip_deltas(&mut self, end: usize, is_statistic: bool) -> Result<(), DeltaError> {
         while self.position < end {
-            self.read_run::<()>(end, is_statistic, &[])?;
+            let measure_tile = |sizes, step| measure_levels(sizes, step, self.limits.parameter);
+            if let (Source::Levels(reader), false) = (&mut self.source, is_statistic)
+                && let Some(part) = reader.skip_tile(end - self.position, measure_tile)
+            {
+                self.magnitude.add_part(part);
+                self.position += part.delta_count as usize;
+            } else {
+                self.read_run::<()>(end, is_statistic, &[])?;
+            }
         }
         Ok(())
     }
@@ -102,14 +117,17 @@ impl<'a> DeltaReader<'a> {
             Run::Values(values) => values,
             Run::Levels { levels, step } => {
                 if let Some(part) =
-                    measure_levels(levels, step).filter(|part| !is_statistic && part.largest_delta < limit)
+                    measure_levels(kernels::measure_levels(levels), step, limit).filter(|_| !is_statistic)
                 {
                     self.magnitude.add_part(part);
-                    self.position += levels.len();
+                    self.position += run.get_length();
                     return Ok((run, part.largest_delta));
                 }
+                self.has_converted_levels = true;
                 self.converted_values.clear();
-                self.converted_values.extend(levels.iter().map(|level| *level as f32 * step));
+                match_levels!(levels, |levels| self
+                    .converted_values
+                    .extend(levels.iter().map(|level| *level as f32 * step)));
                 &self.converted_values
             }
         };

@@ -3,6 +3,7 @@
 //! Those that vectorize are compiled for AVX-512, AVX2 and the baseline, of which one is selected at run time. They use
 //! only integer arithmetic and correctly rounded IEEE 754 operations, so every version gives the same bits.
 
+use moefed_codec::{LevelSizes, RunLevels};
 use multiversion::multiversion;
 use prefetch_index::prefetch_index;
 
@@ -11,6 +12,8 @@ pub const FIXED_POINT_SCALE: f64 = (1u64 << 40) as f64;
 /// A sum is `high * 2^LOW_LIMB_BITS + low`.
 pub const LOW_LIMB_BITS: u32 = 60;
 const HIGH_LIMB_UNIT: f64 = (1u64 << LOW_LIMB_BITS) as f64;
+const CACHE_LINE_BYTES: usize = 64;
+const PREFETCH_DISTANCE_BYTES: usize = 4096;
 
 /// Rounds a magnitude below 2^51 to an integer, ties to even.
 #[inline(always)]
@@ -46,9 +49,25 @@ pub fn sum_squares(values: &[f32]) -> f64 {
     sums.into_iter().chain(remainder.iter().copied().map(square)).sum()
 }
 
-/// Returns the largest magnitude, and the sum of squares if no magnitude exceeds 2^15.
+/// The sum of squares is correct if no magnitude exceeds 2^15.
+pub fn measure_levels(levels: RunLevels) -> LevelSizes {
+    let (level_count, (max_magnitude, sum_of_squares)) = match levels {
+        RunLevels::Wide(levels) => (levels.len(), measure_wide_levels(levels)),
+        RunLevels::Narrow(levels) => (levels.len(), measure_narrow_levels(levels)),
+    };
+    LevelSizes { level_count, max_magnitude, sum_of_squares }
+}
+
+/// A run has at most 2^17 levels, so the sum does not wrap.
+#[multiversion(targets("x86_64+avx512f+avx512bw", "x86_64+avx2"))]
+fn measure_narrow_levels(levels: &[i8]) -> (u32, u64) {
+    let max_level = levels.iter().fold(0, |max, level| level.unsigned_abs().max(max));
+    let sum = levels.iter().fold(0i32, |sum, level| sum.wrapping_add(i32::from(*level) * i32::from(*level)));
+    (max_level.into(), sum as u64)
+}
+
 #[multiversion(targets("x86_64+avx512f+avx512dq", "x86_64+avx2"))]
-pub fn measure_levels(levels: &[i32]) -> (u32, u64) {
+fn measure_wide_levels(levels: &[i32]) -> (u32, u64) {
     let get_square = |level: &i32| level.wrapping_mul(*level) as u32;
     let (max_level, wrapped_sum) = levels.iter().fold((0, 0), |(max, sum): (u32, u32), level| {
         (max.max(level.unsigned_abs()), sum.wrapping_add(get_square(level)))
@@ -59,19 +78,23 @@ pub fn measure_levels(levels: &[i32]) -> (u32, u64) {
     }
 }
 
-/// Calls `update` for each sum with its delta. The sums are rarely in the cache, and the hardware's
-/// prefetcher alone leaves the loop waiting for memory; see journal/running-sum.md.
+/// The sums are rarely in the cache, and the hardware's prefetcher alone leaves a loop waiting for memory; see
+/// journal/running-sum.md.
+#[inline(always)]
+fn prefetch_later_sums<T>(sums: &[T]) {
+    for offset in (0..size_of_val(sums)).step_by(CACHE_LINE_BYTES) {
+        prefetch_index(sums, (PREFETCH_DISTANCE_BYTES + offset) / size_of::<T>());
+    }
+}
+
+/// Calls `update` for each sum with its delta.
 #[inline(always)]
 fn update_sums<T, D: Copy>(sums: &mut [T], deltas: &[D], update: impl Fn(&mut T, D)) {
     const BLOCK_LENGTH: usize = 64;
-    const CACHE_LINE_BYTES: usize = 64;
-    const PREFETCH_DISTANCE_BYTES: usize = 4096;
     let (sum_blocks, last_sums) = sums.as_chunks_mut::<BLOCK_LENGTH>();
     let (delta_blocks, last_deltas) = deltas.as_chunks::<BLOCK_LENGTH>();
     for (sums, deltas) in sum_blocks.iter_mut().zip(delta_blocks) {
-        for offset in (0..size_of_val(sums)).step_by(CACHE_LINE_BYTES) {
-            prefetch_index(&*sums, (PREFETCH_DISTANCE_BYTES + offset) / size_of::<T>());
-        }
+        prefetch_later_sums(sums);
         for index in 0..BLOCK_LENGTH {
             update(&mut sums[index], deltas[index]);
         }
@@ -87,10 +110,52 @@ pub fn accumulate_values(sums: &mut [i64], deltas: &[f32], weight: i64) {
     update_sums(sums, deltas, |sum, delta| *sum = sum.wrapping_add(convert_to_fixed_point(delta).wrapping_mul(weight)));
 }
 
-/// `factor` is the weight times the fixed-point step. The caller guarantees that no sum overflows, and the decoder of
-/// `levels` has prefetched `sums`.
+/// `factor` is the weight times the fixed-point step. The caller guarantees that no sum overflows.
+pub fn accumulate_levels(sums: &mut [i64], levels: RunLevels, factor: i64) {
+    match levels {
+        RunLevels::Wide(levels) => accumulate_wide_levels(sums, levels, factor),
+        RunLevels::Narrow(levels) => accumulate_narrow_levels(sums, &[(levels, factor)]),
+    }
+}
+
+/// Adds `multiply` of each level and its run's factor, and reads and writes each sum once.
+#[inline(always)]
+fn accumulate_runs(sums: &mut [i64], runs: &[(&[i8], i64)], multiply: impl Fn(i64, i64) -> i64) {
+    const GROUP_LENGTH: usize = 32;
+    let (groups, last_sums) = sums.as_chunks_mut::<GROUP_LENGTH>();
+    for (index, group) in groups.iter_mut().enumerate() {
+        prefetch_later_sums(group);
+        let mut totals = *group;
+        for (levels, factor) in runs {
+            let levels = &levels.as_chunks::<GROUP_LENGTH>().0[index];
+            totals = std::array::from_fn(|lane| totals[lane].wrapping_add(multiply(levels[lane].into(), *factor)));
+        }
+        *group = totals;
+    }
+    for (levels, factor) in runs {
+        for (sum, level) in last_sums.iter_mut().zip(levels.as_chunks::<GROUP_LENGTH>().1) {
+            *sum = sum.wrapping_add(multiply((*level).into(), *factor));
+        }
+    }
+}
+
+/// Like [`accumulate_levels`] for each of `runs`, which have levels of the length of `sums`, and their factor.
 #[multiversion(targets("x86_64+avx512f+avx512dq", "x86_64+avx2"))]
-pub fn accumulate_levels(sums: &mut [i64], levels: &[i32], factor: i64) {
+pub fn accumulate_narrow_levels(sums: &mut [i64], runs: &[(&[i8], i64)]) {
+    // A step has 8 significant bits. AVX2 multiplies 32-bit numbers in one instruction, and 64-bit ones in seven.
+    let get_shift = |factor: i64| factor.trailing_zeros() % i64::BITS;
+    if runs.iter().all(|(_, factor)| i32::try_from(factor >> get_shift(*factor)).is_ok()) {
+        accumulate_runs(sums, runs, |level, factor| {
+            (level * i64::from((factor >> get_shift(factor)) as i32)) << get_shift(factor)
+        })
+    } else {
+        accumulate_runs(sums, runs, i64::wrapping_mul)
+    }
+}
+
+/// The decoder of `levels` has prefetched `sums`.
+#[multiversion(targets("x86_64+avx512f+avx512dq", "x86_64+avx2"))]
+fn accumulate_wide_levels(sums: &mut [i64], levels: &[i32], factor: i64) {
     for (sum, level) in sums.iter_mut().zip(levels) {
         *sum = sum.wrapping_add(i64::from(*level).wrapping_mul(factor));
     }
@@ -124,10 +189,16 @@ pub fn accumulate_values_with_carry(low: &mut [i64], high: &mut [i64], deltas: &
 }
 
 #[multiversion(targets("x86_64+avx512f+avx512dq", "x86_64+avx2"))]
-pub fn accumulate_levels_with_carry(low: &mut [i64], high: &mut [i64], levels: &[i32], factor: i128) {
+pub fn accumulate_levels_with_carry<T: Copy + Into<i32>>(
+    low: &mut [i64],
+    high: &mut [i64],
+    levels: &[T],
+    factor: i128,
+) {
     let (wrapped_factor, scale) = (factor as i64, factor as f64 / HIGH_LIMB_UNIT);
     for ((low, high), level) in low.iter_mut().zip(high).zip(levels) {
-        add_with_carry(low, high, i64::from(*level).wrapping_mul(wrapped_factor), f64::from(*level) * scale);
+        let level: i32 = (*level).into();
+        add_with_carry(low, high, i64::from(level).wrapping_mul(wrapped_factor), f64::from(level) * scale);
     }
 }
 

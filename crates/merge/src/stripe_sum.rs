@@ -3,10 +3,12 @@
 //! Invariants:
 //! - The sums are exact, so their width never affects a result.
 //! - A chunk is decoded, validated and added in one pass. If it proves invalid, the part that was added is subtracted.
+//!   A chunk of bit planes is only validated at first, if one weight applies to all of it, and is added with later ones.
 //! - Statistics have separate 128-bit sums, so their large deltas never widen the others. A fixed-point delta of a
 //!   statistic is below 2^76, so those sums are exact while the total weight is below 2^51.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use moefed_codec::Run;
 use moefed_protocol::layout::Slice;
@@ -15,12 +17,12 @@ use moefed_protocol::{MergePolicy, ModelLayout, StripeIndex};
 
 use crate::deltas::{DeltaError, DeltaReader, Deltas};
 use crate::kernels::{self, FIXED_POINT_SCALE};
-use crate::limbs::Limbs;
+use crate::limbs::{DeferredChunk, Limbs};
 use crate::policy::{BaseGroup, SubmissionWeights, Weighting};
 use crate::validation::{ChunkMagnitude, DeltaLimits};
 
 /// Consecutive parameters with one weighting and one kind of statistic.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 struct Segment {
     range: Range<usize>,
     weighting: Weighting,
@@ -56,6 +58,22 @@ impl Segment {
         }
         Ok(())
     }
+
+    /// `deltas` has the segment's length. Returns `None`, and changes nothing, if they must be added at once.
+    fn defer_deltas(
+        &mut self,
+        deltas: Deltas,
+        weight: i64,
+        limits: DeltaLimits,
+    ) -> Result<Option<ChunkMagnitude>, DeltaError> {
+        let (Deltas::Levels(frame), 1.., None) = (deltas, weight, self.statistic) else { return Ok(None) };
+        let Some((frame, size_bytes)) = frame.clone_planes() else { return Ok(None) };
+        let mut reader = DeltaReader::new(deltas, limits);
+        reader.skip_deltas(self.range.end, false)?;
+        let chunk = DeferredChunk { frame: Arc::new(frame), size_bytes, weight };
+        let is_deferred = !reader.has_converted_levels && self.sums.defer_chunk(chunk, reader.magnitude.largest_delta);
+        Ok(is_deferred.then_some(reader.magnitude))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,7 +83,7 @@ pub enum SumChange {
 }
 
 /// The weighted sum of a set of submissions' deltas for one stripe.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct StripeSum {
     policy: MergePolicy,
     parameter_count: usize,
@@ -88,10 +106,15 @@ impl StripeSum {
     }
 
     /// Returns the size of the sums: 8 bytes a parameter, and 16 for a statistic, or once the token counts times the
-    /// largest deltas add up to 7 * 2^20.
+    /// largest deltas add up to 7 * 2^20. It includes up to seven deferred chunks.
     pub fn get_memory_bytes(&self) -> usize {
         let get_bytes = |segment: &Segment| segment.sums.get_memory_bytes() + size_of_val(&segment.statistic_sums[..]);
         self.segments.iter().map(get_bytes).sum()
+    }
+
+    /// Frees the memory of the deferred chunks. The sum keeps its value.
+    pub fn add_deferred_chunks(&mut self) {
+        self.segments.iter_mut().for_each(|segment| segment.sums.add_deferred_chunks());
     }
 
     /// Empties the sum and sets its policy. It keeps the memory of a new sum.
@@ -133,6 +156,13 @@ impl StripeSum {
         assert_eq!(deltas.get_length(), self.parameter_count, "deltas must have the stripe's parameter count");
         let sign = if change == SumChange::Add { 1 } else { -1 };
         let get_weight = |segment: &Segment| sign * segment.weighting.get_weight(submission, &self.policy) as i64;
+        if let [segment] = &mut self.segments[..]
+            && let weight = get_weight(segment)
+            && let Some(magnitude) = segment.defer_deltas(deltas, weight, limits)?
+        {
+            segment.total_weight += u128::from(weight.unsigned_abs());
+            return Ok(magnitude);
+        }
         let mut reader = DeltaReader::new(deltas, limits);
         let add_segment =
             |segment: &mut Segment| segment.add_deltas(&mut reader, segment.range.end, get_weight(segment));

@@ -1,10 +1,12 @@
 //! [`Simd`] for AVX2, which moves the selected lanes with permutations from a table.
 
 use std::arch::x86_64::*;
+use std::sync::LazyLock;
 
 use bytemuck::{bytes_of, cast, pod_read_unaligned};
 
-use super::{LANE_COUNT, Lanes, Simd, Word};
+use super::portable::Portable;
+use super::{ByteLanes, LANE_COUNT, Lanes, Simd, Word};
 
 const WIDTH: usize = 8;
 type Vectors = [__m256i; LANE_COUNT / WIDTH];
@@ -34,19 +36,32 @@ static PERMUTATIONS: Permutations = {
 };
 
 #[derive(Clone, Copy, Debug)]
-pub struct Avx2(());
+pub struct Avx2 {
+    has_fast_deposit: bool,
+}
+
+/// Before family 25, the processors of AMD and Hygon run `pdep` and `pext` as microcode, which is slower than tables.
+fn detect_fast_deposit() -> bool {
+    const FIRST_FAST_FAMILY: u32 = 25;
+    let signature = __cpuid(1).eax;
+    let family = (signature >> 8 & 0xf) + (signature >> 20 & 0xff);
+    !matches!(&__cpuid(0).ebx.to_le_bytes(), b"Auth" | b"Hygo") || family >= FIRST_FAST_FAMILY
+}
 
 impl Avx2 {
     pub fn detect() -> Option<Self> {
-        let is_supported = is_x86_feature_detected!("avx2") && is_x86_feature_detected!("popcnt");
-        is_supported.then_some(Self(()))
+        // In a virtual machine, `cpuid` takes microseconds.
+        static HAS_FAST_DEPOSIT: LazyLock<bool> = LazyLock::new(detect_fast_deposit);
+        let is_supported =
+            is_x86_feature_detected!("avx2") && is_x86_feature_detected!("bmi2") && is_x86_feature_detected!("popcnt");
+        is_supported.then(|| Self { has_fast_deposit: *HAS_FAST_DEPOSIT })
     }
 }
 
 impl Simd for Avx2 {
     #[inline(always)]
     fn run_vectorized<R>(self, function: impl FnOnce() -> R) -> R {
-        #[target_feature(enable = "avx2,popcnt")]
+        #[target_feature(enable = "avx2,bmi2,popcnt")]
         fn call_function<R>(function: impl FnOnce() -> R) -> R {
             function()
         }
@@ -98,6 +113,40 @@ impl Simd for Avx2 {
         }
         *values = cast(vectors);
         Some(position)
+    }
+
+    #[inline(always)]
+    fn collect_signs(self, bytes: &ByteLanes) -> u64 {
+        let [low, high]: [__m256i; 2] = cast(*bytes);
+        // SAFETY: `self` proves that the CPU has AVX2. No memory is accessed.
+        cast(unsafe { [_mm256_movemask_epi8(low), _mm256_movemask_epi8(high)] })
+    }
+
+    #[inline(always)]
+    fn expand_bits(self, bits: u64) -> ByteLanes {
+        let byte_indexes: [__m256i; 2] = cast([0u8, 1, 2, 3, 4, 5, 6, 7].map(|index| [index; 8]));
+        let lane_bits: __m256i = cast([0x8040_2010_0804_0201_u64; 4]);
+        let mut vectors = byte_indexes;
+        for vector in &mut vectors {
+            // SAFETY: `self` proves that the CPU has AVX2. No memory is accessed.
+            *vector = unsafe {
+                let bytes = _mm256_shuffle_epi8(_mm256_set1_epi64x(bits as i64), *vector);
+                _mm256_cmpeq_epi8(_mm256_and_si256(bytes, lane_bits), lane_bits)
+            };
+        }
+        cast(vectors)
+    }
+
+    #[inline(always)]
+    fn deposit_bits(self, bits: u64, mask: u64) -> u64 {
+        // SAFETY: `self` proves that the CPU has BMI2. No memory is accessed.
+        if self.has_fast_deposit { unsafe { _pdep_u64(bits, mask) } } else { Portable.deposit_bits(bits, mask) }
+    }
+
+    #[inline(always)]
+    fn extract_bits(self, bits: u64, mask: u64) -> u64 {
+        // SAFETY: `self` proves that the CPU has BMI2. No memory is accessed.
+        if self.has_fast_deposit { unsafe { _pext_u64(bits, mask) } } else { Portable.extract_bits(bits, mask) }
     }
 }
 

@@ -4,7 +4,7 @@ use std::arch::x86_64::*;
 
 use bytemuck::{bytes_of, cast, pod_read_unaligned};
 
-use super::{LANE_COUNT, Lanes, Simd, Word};
+use super::{ByteLanes, LANE_COUNT, Lanes, Simd, Word};
 use crate::huffman::{DecodingTable, SUBTABLE_PREFIX_LENGTHS};
 
 const WIDTH: usize = 16;
@@ -19,6 +19,7 @@ impl Avx512 {
             && is_x86_feature_detected!("avx512bw")
             && is_x86_feature_detected!("avx512cd")
             && is_x86_feature_detected!("avx512dq")
+            && is_x86_feature_detected!("bmi2")
             && is_x86_feature_detected!("popcnt");
         is_supported.then_some(Self(()))
     }
@@ -52,7 +53,7 @@ impl Avx512 {
 impl Simd for Avx512 {
     #[inline(always)]
     fn run_vectorized<R>(self, function: impl FnOnce() -> R) -> R {
-        #[target_feature(enable = "avx512f,avx512bw,avx512cd,avx512dq,popcnt")]
+        #[target_feature(enable = "avx512f,avx512bw,avx512cd,avx512dq,bmi2,popcnt")]
         fn call_function<R>(function: impl FnOnce() -> R) -> R {
             function()
         }
@@ -124,5 +125,29 @@ impl Simd for Avx512 {
         }
         *values = cast(vectors);
         Some(position)
+    }
+
+    #[inline(always)]
+    fn collect_signs(self, bytes: &ByteLanes) -> u64 {
+        // SAFETY: `self` proves that the CPU has AVX-512BW. No memory is accessed.
+        unsafe { _mm512_movepi8_mask(cast(*bytes)) }
+    }
+
+    #[inline(always)]
+    fn expand_bits(self, bits: u64) -> ByteLanes {
+        // SAFETY: `self` proves that the CPU has AVX-512BW. No memory is accessed.
+        cast(unsafe { _mm512_movm_epi8(bits) })
+    }
+
+    #[inline(always)]
+    fn deposit_bits(self, bits: u64, mask: u64) -> u64 {
+        // SAFETY: `self` proves that the CPU has BMI2. No memory is accessed.
+        unsafe { _pdep_u64(bits, mask) }
+    }
+
+    #[inline(always)]
+    fn extract_bits(self, bits: u64, mask: u64) -> u64 {
+        // SAFETY: `self` proves that the CPU has BMI2. No memory is accessed.
+        unsafe { _pext_u64(bits, mask) }
     }
 }

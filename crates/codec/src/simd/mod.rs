@@ -17,6 +17,7 @@ use crate::huffman::DecodingTable;
 pub const LANE_COUNT: usize = 64;
 
 pub type Lanes = [u32; LANE_COUNT];
+pub type ByteLanes = [i8; LANE_COUNT];
 /// An unaligned little-endian `u32`.
 pub type Word = [u8; 4];
 
@@ -41,6 +42,18 @@ pub trait Simd: Copy {
     /// The inverse of [`Self::push_words`] for words that end at `position`. Returns the position at which they begin,
     /// or `None` if it would be negative. `words` must extend [`LANE_COUNT`] words beyond `position`.
     fn pop_words(self, mask: &Lanes, words: &[Word], position: usize, values: &mut Lanes) -> Option<usize>;
+
+    /// Returns the word whose bit `i` is the sign of lane `i`.
+    fn collect_signs(self, bytes: &ByteLanes) -> u64;
+
+    /// Returns -1 in lane `i` if bit `i` is set, and otherwise 0.
+    fn expand_bits(self, bits: u64) -> ByteLanes;
+
+    /// Moves the lowest bits of `bits` to the positions that `mask` selects. The other positions are zero.
+    fn deposit_bits(self, bits: u64, mask: u64) -> u64;
+
+    /// The inverse of [`Self::deposit_bits`].
+    fn extract_bits(self, bits: u64, mask: u64) -> u64;
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -295,7 +295,8 @@ pub(super) async fn download_weights(
     Query(query): Query<WeightsQuery>,
 ) -> HttpResult<Bytes> {
     let WeightsQuery { held, held_precision, format, precision, further_stripes } = query;
-    let request = DownloadRequest { stripe, hash, held, format: format.unwrap_or_default(), precision, held_precision };
+    let (format, accepts_planes) = (format.unwrap_or_default(), caller.feature_level >= FeatureLevel::V5);
+    let request = DownloadRequest { stripe, hash, held, format, precision, held_precision, accepts_planes };
     if let Some(list) = further_stripes {
         return Ok(download_batch(&context, &caller.name, request, &list).await?);
     }
@@ -320,7 +321,7 @@ async fn download_batch(
             )));
         }
         total_bytes += size_bytes;
-        requests.push(DownloadRequest { stripe, hash, held, format: first.format, precision: None, held_precision });
+        requests.push(DownloadRequest { stripe, hash, held, precision: None, held_precision, ..first });
     }
     let read_stripes = || async {
         let reads = Vec::from_iter(requests.into_iter().map(|request| context.shard.downloads.read_weights(request)));

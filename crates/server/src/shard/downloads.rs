@@ -16,7 +16,9 @@ use moefed_merge::Chunk;
 use moefed_platform::process::{run_sized_compute, spawn};
 use moefed_protocol::api::{Precision, WeightsFormat};
 use moefed_protocol::limits::REPLICA_COUNT;
-use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, Group, Hash, ModelLayout, StripeIndex, SubmissionId};
+use moefed_protocol::{
+    ApiError, ErrorCode, FeatureLevel, Group, Hash, ModelLayout, StripeIndex, SubmissionId, Version,
+};
 use moefed_record::encode_message;
 use moefed_rpc::Method;
 use moefed_store::BlobKey;
@@ -39,6 +41,9 @@ pub struct DownloadRequest {
     /// Set if the site holds a quantized copy of `held`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub held_precision: Option<Precision>,
+    /// Whether the site decodes the methods of feature level 5. The copy does not depend on it.
+    #[serde(default, skip_serializing_if = "moefed_protocol::is_default")]
+    pub accepts_planes: bool,
 }
 
 /// What the ledger knows of the weights whose precision a node selects.
@@ -48,7 +53,13 @@ struct WeightsOrigin {
     previous: Option<Hash>,
     /// Whether that first version may be a revert or a restore. The ledger records only the latest of those.
     may_be_republished: bool,
+    /// Whether the round of that first version is retained, and merged only deltas with noise into these weights.
+    is_noisy: bool,
     feature_level: FeatureLevel,
+}
+
+fn is_noisy(ledger: &Ledger, round: Version, stripe: StripeIndex) -> bool {
+    ledger.get_round(round).is_some_and(|round| round.is_noisy(get_layout(ledger).get_stripe(stripe).group))
 }
 
 fn find_weights_origin(ledger: &Ledger, stripe: StripeIndex, hash: Hash) -> Option<WeightsOrigin> {
@@ -57,6 +68,7 @@ fn find_weights_origin(ledger: &Ledger, stripe: StripeIndex, hash: Hash) -> Opti
     Some(WeightsOrigin {
         previous: previous_hashes.map(|hashes| hashes[stripe.to_usize()]),
         may_be_republished: version <= ledger.get_republished_version(),
+        is_noisy: is_noisy(ledger, version, stripe),
         feature_level: ledger.get_feature_level(),
     })
 }
@@ -85,13 +97,18 @@ fn encode_download(
         }
         WeightsFormat::Quantized => {
             let precision = request.precision.unwrap_or_else(|| {
+                if let Some(previous) = previous.filter(|_| origin.is_noisy) {
+                    // Small rows and columns have the same noise as the others, so they need no finer step.
+                    return quantizer.select_noisy_precision(weights, previous);
+                }
                 let precision = match origin.may_be_republished {
                     true => quantizer.select_republished_precision(weights, previous),
                     false => quantizer.select_precision(weights, previous),
                 };
                 quantizer.refine_precision(layout, request.stripe, weights, precision, origin.feature_level)
             });
-            let (copy, encoded) = quantizer.encode_weights(weights, precision, held);
+            let site_level = if request.accepts_planes { FeatureLevel::V5 } else { FeatureLevel::V4 };
+            let (copy, encoded) = quantizer.encode_weights(weights, precision, held, site_level);
             [&compute_checksum(&copy)[..], &precision.0.to_le_bytes(), &encoded].concat()
         }
     }
@@ -102,8 +119,9 @@ pub struct Downloads {
     pub(super) replica: Arc<Replica>,
     publisher: Arc<Publisher>,
     pub(super) served_bytes: AtomicU64,
-    /// For each stripe, the newest weights of which this node has served a quantized copy, and that copy's precision.
-    served_copies: Mutex<BTreeMap<StripeIndex, (Hash, Precision)>>,
+    /// By stripe and `accepts_planes`, the newest weights of which this node has served a quantized copy, and that copy's
+    /// precision.
+    served_copies: Mutex<BTreeMap<(StripeIndex, bool), (Hash, Precision)>>,
 }
 
 impl Downloads {
@@ -130,10 +148,12 @@ impl Downloads {
     }
 
     /// The weights are encoded against `request.held` only if that is retained too.
-    pub async fn read_weights(&self, request: DownloadRequest) -> Result<Bytes, ApiError> {
+    pub async fn read_weights(&self, mut request: DownloadRequest) -> Result<Bytes, ApiError> {
         let DownloadRequest { stripe, hash, format, .. } = request;
         let is_quantized = format == WeightsFormat::Quantized || request.held_precision.is_some();
-        if is_quantized && self.ledger.read(Ledger::get_feature_level) < FeatureLevel::V2 {
+        let feature_level = self.ledger.read(Ledger::get_feature_level);
+        request.accepts_planes &= format == WeightsFormat::Quantized && feature_level >= FeatureLevel::V5;
+        if is_quantized && feature_level < FeatureLevel::V2 {
             return Err(ApiError::unavailable("quantized weights require feature level 2: upgrade every node first"));
         }
         let find_placement = |ledger: &Ledger| find_retained_weights(ledger, stripe, hash).cloned();
@@ -189,34 +209,42 @@ impl Downloads {
         let encoded = self.load_variant(request, origin, should_store).await?;
         if needs_update && is_latest {
             let precision = Precision((&encoded[size_of::<Hash>()..]).get_u64_le());
-            self.served_copies.lock().insert(stripe, (hash, precision));
+            self.served_copies.lock().insert((stripe, request.accepts_planes), (hash, precision));
         }
         Ok(encoded)
     }
 
-    /// Encodes the likely request for the weights `hash`, which are the latest or the closing round's.
+    /// Encodes the likely requests for the weights `hash`, which are the latest or the closing round's.
     pub(super) async fn prepare_download(&self, stripe: StripeIndex, hash: Hash) -> Result<(), ApiError> {
         let (origin, held_bytes) = self.ledger.read(|ledger| {
             let (layout, feature_level) = (get_layout(ledger), ledger.get_feature_level());
             let previous = Some(get_latest_hash(ledger, stripe));
-            let unpublished_origin = WeightsOrigin { previous, may_be_republished: false, feature_level };
+            let is_noisy = is_noisy(ledger, ledger.get_latest_version().get_next(), stripe);
+            let unpublished_origin = WeightsOrigin { previous, may_be_republished: false, is_noisy, feature_level };
             let model_bytes = layout.get_stripe_count() * layout.get_stripe(stripe).get_f32_bytes();
             let held_bytes = model_bytes * REPLICA_COUNT / ledger.iterate_nodes().count().max(REPLICA_COUNT);
             (find_weights_origin(ledger, stripe, hash).unwrap_or(unpublished_origin), held_bytes)
         });
-        let (held, held_precision) = self.served_copies.lock().get(&stripe).copied().unzip();
-        if held != origin.previous || origin.feature_level < FeatureLevel::V2 {
+        let find_request = |accepts_planes| {
+            let (held, held_precision) = self.served_copies.lock().get(&(stripe, accepts_planes)).copied().unzip();
+            let is_likely = held.is_some() || accepts_planes == (origin.feature_level >= FeatureLevel::V5);
+            let (format, precision) = (WeightsFormat::Quantized, None);
+            let request = DownloadRequest { stripe, hash, held, format, precision, held_precision, accepts_planes };
+            (is_likely && held == origin.previous).then_some(request)
+        };
+        let requests = Vec::from_iter([true, false].into_iter().filter_map(find_request));
+        if requests.is_empty() || origin.feature_level < FeatureLevel::V2 {
             return Ok(());
         }
-        let format = WeightsFormat::Quantized;
-        let request = DownloadRequest { stripe, hash, held, format, precision: None, held_precision };
         // A publication passes two versions through the cache.
         let may_be_evicted = 2 * held_bytes > self.replica.cache.get_admissible_bytes();
         if !may_be_evicted {
             self.publisher.wait_for_leading_stripes().await;
         }
-        self.load_variant(request, origin, may_be_evicted).await?;
-        if held.is_none() {
+        for request in requests {
+            self.load_variant(request, origin, may_be_evicted).await?;
+        }
+        if origin.previous.is_none() {
             // Imported weights would otherwise displace the downloads of the stripes before them.
             self.replica.cache.evict_entry(&BlobKey::Weights { stripe, hash });
         }

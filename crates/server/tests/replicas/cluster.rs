@@ -15,6 +15,7 @@ use moefed_protocol::admin::{ActionRequest, AdminAction, Genesis};
 use moefed_protocol::config::NodeResources;
 use moefed_protocol::layout::Striping;
 use moefed_protocol::placement::ReplicaMove;
+use moefed_protocol::privacy::{DeclaredNoise, PrivacyDeclaration, PrivacyMode};
 use moefed_protocol::*;
 use moefed_rpc::{Rpc, build_response};
 use moefed_server::{LedgerView, LocalChunkLists, Shard, SubmissionKey};
@@ -132,6 +133,8 @@ pub struct Submission {
 pub struct Cluster {
     pub shards: Vec<Shard>,
     pub stores: Vec<Store>,
+    /// The sites whose submissions declare noise.
+    pub private_sites: Vec<&'static str>,
     layout: ModelLayout,
     ledger: Arc<SharedLedger>,
     network: Arc<Network>,
@@ -143,6 +146,12 @@ pub struct Cluster {
 
 fn hash_weights(weights: &[f32]) -> Hash {
     Hash::compute(bytemuck::cast_slice(weights))
+}
+
+fn create_private_declaration() -> PrivacyDeclaration {
+    let (gradient_deviation, delta_deviation, statistics) = (1.0, 0.25, BTreeMap::new());
+    let noise = DeclaredNoise { gradient_deviation, delta_deviation, max_epsilon: 1.0, remaining_steps: 9, statistics };
+    PrivacyDeclaration { mode: PrivacyMode::Differential, noise: Some(noise) }
 }
 
 fn create_genesis(layout: &ModelLayout, weights: &[Vec<f32>]) -> Genesis {
@@ -181,7 +190,7 @@ impl Cluster {
         let create_tensor = |name: &str, role| TensorInfo {
             name: name.into(),
             dtype: Dtype::F32,
-            shape: vec![PARAMETER_COUNT as u64],
+            shape: vec![30, PARAMETER_COUNT as u64 / 30],
             role,
         };
         let expert_roles = [0, 1].map(|expert| TensorRole::Expert { expert: ExpertIndex(expert) });
@@ -198,8 +207,9 @@ impl Cluster {
             (tempfile::tempdir().unwrap(), Arc::<SharedLedger>::default(), Arc::<Network>::default());
         *ledger.ledger.write() =
             Ledger::from_genesis(&create_genesis(&layout, &weights), moefed_protocol::FeatureLevel::LATEST).unwrap();
-        let (shards, stores) = (Vec::new(), Vec::new());
-        let mut cluster = Self { shards, stores, layout, ledger, network, weights, resources, directory };
+        let (shards, stores, private_sites) = (Vec::new(), Vec::new(), Vec::new());
+        let mut cluster =
+            Self { shards, stores, private_sites, layout, ledger, network, weights, resources, directory };
         for _ in 0..3 {
             cluster.start_next_node().await;
         }
@@ -312,7 +322,7 @@ impl Cluster {
             chunks: chunks.iter().map(describe).collect(),
             nonce: 0,
             encoding: None,
-            privacy: None,
+            privacy: self.private_sites.contains(&site).then(create_private_declaration),
             unused_tensors: Default::default(),
             training_config_hash: None,
         });

@@ -8,7 +8,7 @@ use moefed_protocol::api::{Precision, WeightsFormat};
 use moefed_protocol::config::NodeResources;
 use moefed_protocol::placement::ReplicaMove;
 use moefed_protocol::status::LostChunk;
-use moefed_protocol::{ErrorCode, Hash, NodeId};
+use moefed_protocol::{ErrorCode, FeatureLevel, Hash, NodeId};
 use moefed_record::encode_message;
 use moefed_server::DownloadRequest;
 use moefed_store::BlobKey;
@@ -346,7 +346,7 @@ async fn first_replica_has_the_usual_download_before_it_is_requested() {
     for _ in 0..3 {
         let (hash, format) = (cluster.get_expert_hash(), WeightsFormat::Quantized);
         wait_until("the download is ready", || list_download_hashes().contains(&hash)).await;
-        let request = DownloadRequest { format, held_precision, ..create_request(hash, held) };
+        let request = DownloadRequest { format, held_precision, accepts_planes: true, ..create_request(hash, held) };
         let response = shards[first_replica].downloads.read_weights(request).await.unwrap().to_vec();
         assert_eq!(list_download_hashes().iter().filter(|other| **other == hash).count(), 1, "it was encoded again");
         (held, held_precision) =
@@ -354,6 +354,43 @@ async fn first_replica_has_the_usual_download_before_it_is_requested() {
         cluster.run_round().await;
     }
     assert!((0..3).all(|node| node == first_replica || count_downloads(node) == 0));
+}
+
+#[tokio::test]
+async fn download_is_coarse_only_after_a_noisy_round_and_is_prepared_once_for_each_site_level() {
+    let mut cluster = Cluster::start(NodeResources::default()).await;
+    let shards = cluster.shards.clone();
+    let shard = &shards[shards[0].replica.peers.catalog.get_placement(EXPERT_STRIPE).replicas[0].0 as usize];
+    let count_downloads = |expected_hash| {
+        let keys = shard.replica.cache.list_evictable_keys().into_iter();
+        keys.filter(|key| matches!(key, BlobKey::Download { hash, .. } if *hash == expected_hash)).count()
+    };
+    let (mut held, mut held_precision) = (None, None);
+    for private_sites in [vec!["a", "b"], vec!["a", "b"], vec!["a", "b"], vec!["b"], vec![]] {
+        let is_noisy = private_sites.len() == 2;
+        cluster.private_sites = private_sites;
+        let submissions =
+            [cluster.upload_submission("a", 5, 0.25).await, cluster.upload_submission("b", 5, 0.25).await];
+        for submission in &submissions {
+            cluster.commit_submission(submission).await;
+        }
+        cluster.publish_round(cluster.close_round(), &submissions.each_ref()).await;
+        let (hash, format) = (cluster.get_expert_hash(), WeightsFormat::Quantized);
+        wait_until("both downloads are ready", || held.is_none() || count_downloads(hash) == 2).await;
+        let download = |accepts_planes| {
+            let request = DownloadRequest { format, held_precision, accepts_planes, ..create_request(hash, held) };
+            async move { shard.downloads.read_weights(request).await.unwrap().to_vec() }
+        };
+        let [old_response, response] = [download(false).await, download(true).await];
+        assert_eq!(count_downloads(hash), 2, "it was encoded again");
+        assert_eq!(old_response[..40], response[..40], "the checksum and the precision");
+        assert_eq!(moefed_codec::check_method(&old_response[40..], FeatureLevel::V4), Ok(()));
+        let precision = u64::from_le_bytes(response[32..40].try_into().unwrap());
+        assert_eq!(precision % 16, if is_noisy { 2 } else { 4 });
+        let has_planes = moefed_codec::check_method(&response[40..], FeatureLevel::V4).is_err();
+        assert_eq!(has_planes, is_noisy && held.is_some());
+        (held, held_precision) = (Some(hash), Some(Precision(precision)));
+    }
 }
 
 #[tokio::test]
