@@ -66,17 +66,17 @@ def select_slow_nodes(arguments: argparse.Namespace, directory: Path) -> list[in
 
 @contextmanager
 def start_workload(
-    binary: Path, directory: Path, workload: str, node_options: list[str], resources: str = ""
+    binary: Path, directory: Path, workload: str, node_options: list[str], resources: str = "", options: str = ""
 ) -> Iterator[Callable[[bool], None]]:
     """Starts the nodes and the sites, and yields a function of `closes_early` that runs the rounds.
 
-    On exit it stops the nodes and checks the histories, which writes `report.json`.
+    Every role gets `options`. On exit it stops the nodes and checks the histories, which writes `report.json`.
     """
     (directory / "workload.json").write_text(workload)
     provision_cluster(binary, directory, node_options, resources, len(json.loads(workload)["sites"]))
 
     def format_role(role: str, history: str | None) -> str:
-        command = f"{binary} simulate {role} --deployment {directory} --workload {directory}/workload.json"
+        command = f"{binary} simulate {role} --deployment {directory} --workload {directory}/workload.json {options}"
         return f"{command} --history {directory}/{history}.jsonl" if history else command
 
     def run_rounds(closes_early: bool) -> None:
