@@ -112,7 +112,9 @@ class UploadPlanner:
     def _call_planner(self, function: Callable[[str], str], round_info: RoundInfo, argument: object) -> Any:
         site, policy = self._site, self.policy
         planner = {
+            "is_private": False,
             "gate_bytes": self._gate_bytes,
+            "router_bytes": 0,
             "expert_bytes": self._expert_bytes,
             "max_experts": policy.max_experts,
             "max_upload_seconds": policy.max_upload_seconds,
