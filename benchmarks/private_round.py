@@ -2,7 +2,7 @@
 
 The model is a Mixtral with random weights: by default 256 experts of 10M parameters, of which synthetic patients use
 40. Between the rounds another site changes every expert. The script also runs with release 0.3.1. At the full size it
-needs 110 GB of disk in --directory, or 50 GB with --nodes 1, and 45 GB of memory without a GPU.
+needs 100 GB of disk in --directory, or 55 GB with --alone, and 45 GB of memory without a GPU.
 
 Differences from production: the first download is not throttled; the wait for the release time is skipped, and the
 time that it reserves is counted instead; and epsilon is 1e8, so that a few patients select their experts.
@@ -51,27 +51,29 @@ CALLS = defaultdict[str, list[tuple[float, float]]](list)
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     sizes = {"layers": 8, "layer-experts": 32, "used-experts": 5, "width": 1024, "hidden-width": 3328}
-    counts = {"vocabulary": 32000, "patients": 6, "tokens": 64, "rounds": 2, "nodes": 3}
+    counts = {"vocabulary": 32000, "patients": 6, "tokens": 64, "rounds": 2}
     for name, default in (sizes | counts).items():
         parser.add_argument(f"--{name}", type=int, default=default, help="default: %(default)s")
     parser.add_argument("--uplink-mbps", type=float, default=20)
     parser.add_argument("--downlink-mbps", type=float, default=100)
     parser.add_argument("--device", default="cuda" if torch.cuda.is_available() else "cpu")
     parser.add_argument("--dtype", choices=["float32", "bfloat16"], default="float32")
+    parser.add_argument("--alone", action="store_true", help="omit the other site")
     parser.add_argument("--directory", help="for temporary files")
     return parser.parse_args()
 
 
 def create_model(options: argparse.Namespace) -> Any:
     """The site loads every weight."""
-    import transformers.initialization
+    import transformers
+    from transformers.initialization import no_init_weights
 
     sizes: Any = {"hidden_size": options.width, "intermediate_size": options.hidden_width, "use_cache": False}
     sizes |= {"num_hidden_layers": options.layers, "num_local_experts": options.layer_experts}
     config = transformers.MixtralConfig(
         vocab_size=options.vocabulary, num_attention_heads=8, num_key_value_heads=8, **sizes
     )
-    with torch.device(options.device), transformers.initialization.no_init_weights():
+    with torch.device(options.device), no_init_weights():
         factory: Any = transformers.AutoModelForCausalLM
         return factory.from_config(config, dtype=getattr(torch, options.dtype)).train()
 
@@ -228,7 +230,8 @@ def run_site(options: argparse.Namespace, cluster: LocalCluster, pool: ProcessPo
             rounded = json.loads(json.dumps(result), parse_float=lambda text: round(float(text), 2))
             print(f"round {index + 1}: {json.dumps(rounded)}", flush=True)
             if index + 1 < options.rounds:
-                pool.submit(change_all_experts, cluster.get_site_config(1), index).result()
+                if not options.alone:
+                    pool.submit(change_all_experts, cluster.get_site_config(1), index).result()
                 closed_at, _ = time.monotonic(), cluster.close_round()
                 publication_seconds = time.monotonic() - closed_at
 
@@ -250,7 +253,7 @@ def main() -> None:
     ):
         with tempfile.TemporaryDirectory(dir=directory) as model_path:
             pool.submit(save_model, options, Path(model_path)).result()
-            cluster = LocalCluster(Path(directory, "cluster"), model_path, node_count=options.nodes, options=settings)
+            cluster = LocalCluster(Path(directory, "cluster"), model_path, options=settings)
         with cluster:
             with cluster.get_site_config(0).open("a") as kit:
                 kit.write("epsilon = 1e8\n")

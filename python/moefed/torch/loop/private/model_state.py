@@ -29,6 +29,7 @@ from moefed.torch import _compat
 from moefed.torch.loop.private.object_state import (
     MISSING,
     SavedArray,
+    SavedContainers,
     SavedTensor,
     get_cell_contents,
     list_contents,
@@ -113,6 +114,7 @@ class ModelState:
         self._restorers: list[Callable[[], bool]] = []
         """Each returns whether it found a change."""
         self._setters: list[Callable[[], object]] = []
+        self._containers: list[Any] = []
         self._graph = ModelGraph(model)
         long_containers: list[Any] = []
 
@@ -123,8 +125,10 @@ class ModelState:
             return ()
 
         objects = traverse_objects([model, callback], save_short_object)
-        eager_state, self._values, self._restorers = (self._values, self._restorers), [], []
+        self._restorers.append(SavedContainers(self._containers).restore_all)
+        eager_state, self._values, self._restorers, self._containers = (self._values, self._restorers), [], [], []
         traverse_objects(long_containers, self._save_object, filterfalse(is_long_container, objects))
+        self._restorers += (partial(restore_contents, it, list_contents(it)) for it in self._containers)
         self._deferred_values, self._deferred_restorers = self._values, self._restorers
         self._values, self._restorers = eager_state
 
@@ -176,11 +180,11 @@ class ModelState:
 
     def _save_native_state(self, value: Any) -> None:
         if has_type(value, Module):
-            self._restorers.append(partial(restore_contents, vars(value), list_contents(vars(value))))
+            self._containers.append(vars(value))
             registries = list_hook_registries(value)
             self._restorers.append(partial(_restore_hooks, registries, [dict(it) for it in registries]))
         elif has_type(value, dict | list | set | deque):
-            self._restorers.append(partial(restore_contents, value, list_contents(value)))
+            self._containers.append(value)
         elif has_type(value, np.ndarray):
             self._values += [SavedArray(value)] if value.flags.writeable else []
         elif has_type(value, bytearray | array):

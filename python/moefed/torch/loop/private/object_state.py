@@ -1,8 +1,9 @@
 """Saves and restores the state that one object holds. Each `restore_` function returns whether it found a change."""
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from functools import cache
-from operator import is_
+from itertools import chain
+from operator import is_, methodcaller
 from types import CellType, ModuleType
 from typing import Any
 
@@ -167,6 +168,25 @@ def restore_slot(owner: object, descriptor: Any, value: object) -> bool:
     else:
         descriptor.__set__(owner, value)
     return True
+
+
+class SavedContainers:
+    """Compares all containers in one loop of the interpreter's own, since a pass seldom changes one."""
+
+    def __init__(self, containers: list[Any]) -> None:
+        self._containers, self._dictionaries = containers, [it for it in containers if isinstance(it, dict)]
+        self._contents = list(map(list_contents, containers))
+        self._lengths, self._elements = list(map(len, containers)), list(self._iterate_elements())
+
+    def _iterate_elements(self) -> Iterator[Any]:
+        return chain.from_iterable(chain(self._containers, map(methodcaller("values"), self._dictionaries)))
+
+    def restore_all(self) -> bool:
+        if list(map(len, self._containers)) == self._lengths and all(
+            map(is_, self._iterate_elements(), self._elements)
+        ):
+            return False
+        return any(list(map(restore_contents, self._containers, self._contents)))
 
 
 def list_contents(container: Any) -> list[Any]:
