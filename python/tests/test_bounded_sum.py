@@ -58,7 +58,7 @@ def test_sum_equals_a_plain_reference_despite_gaps_chunks_and_failed_patients(de
             }
             norm = max(3, math.sqrt(sum(value**2 for value in vector.values())))
             for position, value in vector.items():
-                expected[position] += math.trunc(value * Fraction(0.7 * 0.5 * cost**0.5 * 2**14 * (1 - 1e-6) / norm))
+                expected[position] += round(value * Fraction(0.7 * (0.5 * cost**0.5 * 2**14 * (1 - 1e-6) - 5) / norm))
         total.add_patient(cost, [(offset, values.to(device)) for offset, values in segments.items()], 0.7)
     assert total.values.tolist() == expected
 

@@ -1,7 +1,7 @@
 """A fixed-point sum to which each patient adds one vector, on the device that holds the vectors.
 
 Invariant: whatever the values are, a patient adds an integer vector whose L2 norm is at most `compute_max_norm`. The
-norm is that of the very float64 values that are scaled, and the truncation only shortens the vector.
+norm is that of the very float64 values that are scaled, and the scale leaves a margin for their rounding.
 """
 
 import math
@@ -19,6 +19,8 @@ Segments: TypeAlias = Iterable[tuple[int, Tensor | NDArray[Any]]]
 
 NORM_TOLERANCE = 1e-6
 """Exceeds the relative error of a float64 norm of 2^32 elements in any order, and of the few operations after it."""
+ROUNDING_OFFSET, OFFSET_BITS = 3.0 * 2**51, 0x4338 << 48
+"""Adding it to a value below 2^51 leaves the nearest integer in the low bits. Unlike a cast, that is vectorized."""
 
 
 class SumSpec(NamedTuple):
@@ -30,7 +32,7 @@ class SumSpec(NamedTuple):
 
 def get_chunk_length(device: torch.device) -> int:
     """A chunk's temporaries stay in a CPU's cache, and its kernels on a GPU outlast their launches."""
-    return (1 << 16) * torch.get_num_threads() if device.type == "cpu" else 1 << 24
+    return (1 << 17) * torch.get_num_threads() if device.type == "cpu" else 1 << 24
 
 
 class _Chunk(NamedTuple):
@@ -44,7 +46,7 @@ class BoundedSum:
         self._spec, chunk_length = spec, min(spec.length, get_chunk_length(device))
         self.values = torch.zeros(spec.length, dtype=torch.int64, device=device)
         self._floats = torch.empty(chunk_length, dtype=torch.float64, device=device)
-        self._integers = torch.empty(chunk_length, dtype=torch.int64, device=device)
+        self._offset = torch.full((), ROUNDING_OFFSET, dtype=torch.float64, device=device)
 
     def add_patient(self, cost: int, segments: Segments, weight: float = 1) -> None:
         """`weight` is clamped to [0, 1], and multiplies the bounded vector. A vector that is not finite adds zero."""
@@ -52,13 +54,13 @@ class BoundedSum:
             return
         squares = [torch.dot(floats, floats) for floats in map(self._load_chunk, chunks)]
         norm = math.sqrt((torch.stack(squares).sum() if len(squares) > 1 else squares[0]).item())
-        if not math.isfinite(norm):
-            return
         max_norm = _native.compute_max_norm(self._spec.cost_share, cost) * (1 - NORM_TOLERANCE)
-        scale = max_norm * min(weight, 1) / max(norm, self._spec.min_norm)
-        for chunk in reversed(chunks):
+        # Rounding moves each element by at most a half.
+        scale = (max_norm - math.sqrt(self._spec.length) / 2) * min(weight, 1) / max(norm, self._spec.min_norm)
+        for chunk in reversed(chunks) if math.isfinite(norm) and scale > 0 else ():
             floats = self._floats[: sum(chunk.lengths)] if chunk is chunks[-1] else self._load_chunk(chunk)
-            self.values[chunk.offset :][: len(floats)].add_(self._integers[: len(floats)].copy_(floats.mul_(scale)))
+            integers = torch.add(self._offset, floats, alpha=scale, out=floats).view(torch.int64).sub_(OFFSET_BITS)
+            self.values[chunk.offset : chunk.offset + integers.numel()].add_(integers)
 
     def _list_chunks(self, segments: Segments) -> list[_Chunk]:
         """Split long segments, and join adjacent short ones."""

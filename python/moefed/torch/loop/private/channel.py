@@ -1,5 +1,6 @@
 """Messages between a site and its worker. Large arrays travel in shared memory that has no name to outlive them."""
 
+import ctypes
 import io
 import mmap
 import os
@@ -8,7 +9,7 @@ import traceback
 from contextlib import suppress
 from multiprocessing.connection import Connection
 from multiprocessing.reduction import recv_handle, send_handle
-from typing import Any, NamedTuple
+from typing import Any, BinaryIO, NamedTuple
 
 import numpy as np
 import torch
@@ -18,6 +19,8 @@ from moefed.errors import MoefedError
 
 MIN_SHARED_BYTES = 1 << 16
 ALIGNMENT_BYTES = 64
+MFD_CLOEXEC = 1
+_C_LIBRARY = ctypes.CDLL(None, use_errno=True)
 
 
 class _Pickler(pickle.Pickler):
@@ -54,11 +57,18 @@ def encode_value(value: object) -> Encoded:
     return Encoded(body.getvalue(), buffers)
 
 
+def _create_memory() -> BinaryIO:
+    """The interpreters of conda are built for an old C library, and lack `os.memfd_create`."""
+    if (descriptor := _C_LIBRARY.memfd_create(b"moefed", MFD_CLOEXEC)) < 0:
+        raise OSError(code := ctypes.get_errno(), f"memfd_create failed: {os.strerror(code)}")
+    return os.fdopen(descriptor, "r+b")
+
+
 def send_message(connection: Connection, value: object) -> None:
     body, buffers = encode_value(value)
     if not buffers:
         return connection.send((body, []))
-    with os.fdopen(os.memfd_create("moefed"), "wb") as memory:
+    with _create_memory() as memory:
         spans = []
         for buffer in buffers:
             start = memory.seek(-memory.tell() % ALIGNMENT_BYTES, os.SEEK_CUR)
@@ -78,7 +88,7 @@ def receive_message(connection: Connection) -> Any:
 
 def create_slots(connection: Connection, slot_bytes: int) -> NDArray[np.uint8]:
     """Return two buffers that both processes keep mapped, for streams: one is filled while the other is read."""
-    with os.fdopen(os.memfd_create("moefed"), "r+b") as memory, suppress(ConnectionError):
+    with _create_memory() as memory, suppress(ConnectionError):
         memory.truncate(2 * (slot_bytes + -slot_bytes % ALIGNMENT_BYTES))
         slots = np.frombuffer(mmap.mmap(memory.fileno(), 0), np.uint8).reshape(2, -1)
         send_handle(connection, memory.fileno(), None)
