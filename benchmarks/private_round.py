@@ -2,13 +2,15 @@
 
 The model is a Mixtral with random weights: by default 256 experts of 10M parameters, of which synthetic patients use
 40. Between the rounds another site changes every expert. The script also runs with release 0.3.1. At the full size it
-needs 100 GB of disk in --directory, or 55 GB with --alone, and 45 GB of memory without a GPU.
+needs 90 GB of disk in --directory, or 55 GB with --alone, and 45 GB of memory without a GPU.
 
 Differences from production: the first download is not throttled; the wait for the release time is skipped, and the
-time that it reserves is counted instead; and epsilon is 1e8, so that a few patients select their experts.
+time that it reserves is counted instead; the cluster's upload schedule is ignored, because it would follow from rounds
+that are closed early; and epsilon is 1e8, so that a few patients select their experts.
 """
 
 import argparse
+import dataclasses
 import importlib
 import importlib.util
 import itertools
@@ -25,6 +27,7 @@ from contextlib import suppress
 from functools import partial, wraps
 from pathlib import Path
 from typing import Any
+from unittest.mock import patch
 
 import numpy as np
 import psutil
@@ -32,6 +35,7 @@ import torch
 
 import moefed.torch
 from moefed._arguments import InputArgument, convert_delta
+from moefed.rounds import RoundInfo
 from moefed.testing import LocalCluster
 
 HAS_WORKER = importlib.util.find_spec("moefed.torch.loop.private.worker") is not None
@@ -215,6 +219,9 @@ def run_site(options: argparse.Namespace, cluster: LocalCluster, pool: ProcessPo
         replace_method(path, partial(create_timer, name))
     owner = "charges.RoundCharges" if HAS_WORKER else "round.PrivateRound"
     replace_method(f"private.{owner}._wait_for_release", lambda _: skip_release_wait)
+    parse_round: Any = RoundInfo.from_json
+    no_schedule = {"finish_before_deadline_seconds": 0, "max_upload_bytes": None}
+    patch.object(RoundInfo, "from_json", lambda text: dataclasses.replace(parse_round(text), **no_schedule)).start()
     monitor, generator = MemoryMonitor(), torch.Generator().manual_seed(0)
     tokens = torch.randint(options.vocabulary, (options.patients, 1, options.tokens), generator=generator)
     model: Any = partial(create_model, options) if HAS_WORKER else create_model(options)

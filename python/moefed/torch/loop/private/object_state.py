@@ -89,8 +89,10 @@ def _can_fingerprint(tensor: Tensor) -> bool:
 
 
 @cache
-def _draw_keys(device: torch.device, length: int) -> Tensor:
-    return torch.from_numpy(np.random.default_rng().integers(-(2**63), 2**63, length)).to(device)
+def _allocate_keys(device: torch.device) -> tuple[Tensor, Tensor]:
+    """Return random keys, and a buffer for their products."""
+    keys = np.random.default_rng().integers(-(2**63), 2**63, min(get_chunk_length(device), 1 << 22))
+    return torch.from_numpy(keys).to(device), torch.empty(len(keys), dtype=torch.int64, device=device)
 
 
 def compute_fingerprint(tensor: Tensor) -> Tensor:
@@ -98,9 +100,10 @@ def compute_fingerprint(tensor: Tensor) -> Tensor:
 
     The elements have at most 32 bits, so any change that is independent of the keys is missed with probability 2^-33.
     """
-    words, keys = _view_bytes(tensor), _draw_keys(tensor.device, min(get_chunk_length(tensor.device), 1 << 22))
+    words, (keys, products) = _view_bytes(tensor), _allocate_keys(tensor.device)
     words = words if (len(words) | int(words.storage_offset())) % 4 else words.view(torch.int32)
-    return torch.stack([chunk.long().mul_(keys[: chunk.numel()]).sum() for chunk in torch.split(words, len(keys))])
+    chunks = torch.split(words, len(keys))
+    return torch.stack([products[: it.numel()].copy_(it).mul_(keys[: it.numel()]).sum() for it in chunks])
 
 
 def _get_version(tensor: Tensor) -> int:
