@@ -14,7 +14,6 @@
 
 use moefed_client::StripeSource;
 use moefed_protocol::layout::{LayoutError, Striping};
-use moefed_protocol::privacy::DeclaredNoise;
 use moefed_protocol::{Dtype, ExpertIndex, ModelLayout, StripeIndex, TensorInfo, TensorRole, Version};
 use multiversion::multiversion;
 
@@ -28,12 +27,6 @@ const SHARED_DEVIATION: f32 = 2.297_825e-4;
 const OWN_DEVIATION: f32 = 3.274_141e-4;
 /// The private loop's default rate gives this much noise to an expert of 10 million parameters, with momentum.
 pub const NOISE_DEVIATION: f32 = 0.006;
-
-/// Only `delta_deviation` affects the traffic.
-pub fn declare_noise() -> DeclaredNoise {
-    let (gradient_deviation, delta_deviation) = (NOISE_DEVIATION, NOISE_DEVIATION);
-    DeclaredNoise { gradient_deviation, delta_deviation, max_epsilon: 1.0, remaining_steps: 1, ..Default::default() }
-}
 
 /// Returns one tensor per expert, and a gate of which up to three quarters are the router and the rest is shared.
 pub fn build_layout(model: &ModelShape) -> Result<ModelLayout, LayoutError> {

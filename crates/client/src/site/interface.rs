@@ -6,13 +6,12 @@ use std::sync::Arc;
 
 use moefed_platform::process::run_blocking;
 use moefed_protocol::api::{RoundInfo, Roundings, WeightsFormat};
-use moefed_protocol::privacy::{DeclaredNoise, MergedNoise, PrivacyMode};
+use moefed_protocol::privacy::MergedNoise;
 use moefed_protocol::{Ancestry, ErrorCode, ExpertIndex, ModelLayout, Receipt, StripeIndex, Version};
 use tokio::time::Instant;
 
-use super::prepare::SpoolMode;
 use super::submitter::WitnessScope;
-use super::{PreparedSubmission, ScreenedInput, Site, SubmissionInput, SyncOutcome};
+use super::{PreparedSubmission, ScreenedInput, Site, SyncOutcome};
 use crate::{ListedReceipt, Result, StripeSink};
 
 impl Site {
@@ -153,17 +152,6 @@ impl Site {
     /// validated. The upload pauses from this call's return until [`Self::upload_and_commit`].
     pub async fn prepare_and_start_upload(&self, input: impl Into<ScreenedInput>) -> Result<PreparedSubmission> {
         self.submitter.prepare_and_start_upload(input.into()).await
-    }
-
-    /// Like [`Self::prepare`], for synthetic deltas that declare `noise`. No patient is charged, so the site's mode must
-    /// be `public`.
-    pub async fn prepare_synthetic_step(
-        &self,
-        input: SubmissionInput,
-        noise: DeclaredNoise,
-    ) -> Result<PreparedSubmission> {
-        assert_eq!(self.config.privacy.get_mode(), PrivacyMode::Public, "a synthetic step charges no budget");
-        self.submitter.prepare_input(&input, SpoolMode::PrivateStep(noise)).await
     }
 
     /// Prepares, uploads and commits `input`. The same input resumes its submission or returns the same receipt.

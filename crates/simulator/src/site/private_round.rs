@@ -4,11 +4,14 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use moefed_client::SubmissionInput;
+use anyhow::Context;
+use moefed_client::{ChargeKind, ChargeTerms, PreparedSubmission, SubmissionInput};
+use moefed_platform::process::generate_random_u64;
 
 use super::emit_event;
 use super::process::SimulatedSite;
 use crate::history::{BackgroundRecord, Decision, SiteEvent, SubmissionKey, SyncRecord, get_unix_seconds};
+use crate::synthetic::NOISE_DEVIATION;
 use crate::workload::WorkloadSubmission;
 
 /// Multiples of it are spread evenly modulo 1.
@@ -39,6 +42,19 @@ impl SimulatedSite<'_> {
         result
     }
 
+    /// Each step charges a new synthetic patient in a new campaign, so that a workload can have any number of rounds.
+    pub(super) async fn prepare_private_step(&self, input: SubmissionInput) -> anyhow::Result<PreparedSubmission> {
+        let (identifier, base_version) = (generate_random_u64(), input.base_version);
+        let campaign_id = (base_version, identifier as u32);
+        let terms = ChargeTerms { kind: ChargeKind::Step, base_version, campaign_id, budget_share: 0.5, period_ms: 0 };
+        let charge = self.client.plan_charge(terms, vec![identifier.to_le_bytes().into()]).await?;
+        let charge = charge.context("the study accepts no private step")?;
+        Ok(self
+            .client
+            .prepare_private_step(input, charge, NOISE_DEVIATION, NOISE_DEVIATION, Default::default())
+            .await?)
+    }
+
     /// `window` is the time from now to the deadline.
     async fn release_step(
         &self,
@@ -61,9 +77,13 @@ impl SimulatedSite<'_> {
         };
         // The sites of one machine share its processors, so they encode at different times.
         let delay_share = 0.15 + 0.5 * (key.site as f64 * GOLDEN_RATIO).fract();
-        tokio::time::sleep((release_at - started_at).mul_f64(delay_share)).await;
-        let encoding = release.upload.encoding;
-        let deltas = Arc::new(self.train_experts(key, submission, sync).await?);
+        let train_experts = async {
+            tokio::time::sleep((release_at - started_at).mul_f64(delay_share)).await;
+            self.train_experts(key, submission, sync).await
+        };
+        let (noise, deltas) = tokio::join!(self.client.witness_charges(), train_experts);
+        noise?;
+        let (encoding, deltas) = (release.upload.encoding, Arc::new(deltas?));
         let input = SubmissionInput { base_version, tokens: submission.tokens.clone(), encoding, deltas };
         tokio::time::timeout_at(release_at.into(), self.client.maintain_spool()).await.unwrap_or(Ok(()))?;
         let decision = self.submit_deltas(key, submission, input, Some(release_at)).await?;

@@ -19,7 +19,7 @@ use super::training::{TrainedDeltas, TrainingInput, generate_deltas};
 use super::transport::{Exchange, PendingCrash, RecordingTransport};
 use super::{SitePlan, SitePlanner, emit_event, emit_line};
 use crate::history::{Decision, PrepareRecord, SiteEvent, SubmissionKey, SyncRecord, get_unix_seconds};
-use crate::synthetic::{SyntheticGenerator, declare_noise};
+use crate::synthetic::SyntheticGenerator;
 use crate::workload::WorkloadSubmission;
 use crate::zones::RemoteNodes;
 
@@ -335,7 +335,7 @@ impl<'a> SimulatedSite<'a> {
         *self.observer.prepared_at.lock() = None;
         let (mut started_at, initial_cpu_wait_seconds) = (Instant::now(), read_cpu_wait_seconds());
         let prepared = match submission.crash.is_some() {
-            _ if self.plan.is_private => self.client.prepare_synthetic_step(input, declare_noise()).await?,
+            _ if self.plan.is_private => self.prepare_private_step(input).await?,
             // The restarted process has no deltas, so the crash must find a complete spool at any link rate.
             true => self.client.prepare(input).await?,
             false => self.client.prepare_and_start_upload(input).await?,

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::Duration;
 
@@ -74,6 +74,19 @@ impl Launcher {
         let mut child = self.children.lock().remove(&site).expect("the site was started");
         Ok(tokio::task::spawn_blocking(move || child.wait()).await??)
     }
+}
+
+/// Keeps the patients' budgets, without which a private site must not continue.
+fn remove_site_state(directory: &Path) -> std::io::Result<()> {
+    for entry in std::fs::read_dir(directory)? {
+        let path = entry?.path();
+        if path.is_dir() {
+            std::fs::remove_dir_all(path)?;
+        } else if !path.ends_with("patient-budgets") {
+            std::fs::remove_file(path)?;
+        }
+    }
+    Ok(())
 }
 
 pub(crate) struct SiteGroup {
@@ -156,7 +169,8 @@ async fn supervise_site(
                 (plan.is_resuming, plan.has_crashed) = (!crash.lose_state, true);
                 launcher.wait_for_exit(site).await?;
                 if crash.lose_state {
-                    tokio::fs::remove_dir_all(load_site_config(&plan.config_path)?.state_directory).await?;
+                    let directory = load_site_config(&plan.config_path)?.state_directory;
+                    tokio::task::spawn_blocking(move || remove_site_state(&directory)).await??;
                 }
                 tokio::time::sleep(Duration::from_secs_f64(crash.restart_seconds)).await;
                 pipes = launcher.start_site(site, &plan).await?;
