@@ -137,3 +137,20 @@ on a local cluster, and no test had caught them.
 | `server`: `shard_without_a_majority_delays_only_...`, `metrics_follow_rounds_...` | Three replicas are down instead of two, with the same assertions | A stripe with one live replica gets a substitute |
 | `server`: `stripes_without_a_majority_replace_a_replica_before_...` | Deleted. It expected a round 45 s after two crashes | `substitutes.rs` expects one within 4 s for all 15 pairs. `disk_placement.rs` covers the move after 30 s |
 | `determinism`: the P1 check | Counts substitutes and former substitutes beside the replicas | The invariant in substitutes.md |
+
+## A private round is charged at its release time
+
+See [private-round.md](private-round.md). A kill before that time now discards the round, so no test can expect its step to be sent at once.
+
+| Test | Change |
+|---|---|
+| `test_restarts.py`, the first test (PB2, PD6) | Same kills and times. A script whose work no longer fits the round must be `deferred`; `slow-loading` was `accepted`, by the leak XB14b. It now also requires one charge and one logged report |
+| `test_restarts.py`, the second test (YB7) | Only renamed. The killed step is discarded instead of resumed |
+| `test_late_restart_does_not_show_which_passes_had_ended` | No longer expected to fail. It also compares epsilon, the witness, the metrics and the files |
+| `test_restart_sends_the_report_that_was_charged`, `test_restarted_script_that_does_not_train_...`, `test_held_results_of_a_closed_round_...`, `test_evaluation_of_a_newer_version_...[True]` | An error of the script replaces the interrupt, since only that leaves charged results. A new test covers an abandoned round. The close during the download is gone with the repeated round |
+| `test_restart_on_slow_uplink_meets_the_deadline` | Both sites take a new step, which must be accepted |
+| `test_charged_step_that_would_expire_...` | A slow uplink replaces the mocked plan |
+| `test_evaluation_beyond_the_metric_limit_...` | Releases the charges before it compares their file |
+| `test_exit_after_evaluation.py[signal]` | Expects the warning that the results are discarded, and no charge |
+| `test_close_waits_for_a_site_whose_witness_...` | No longer expected to fail (XB10) |
+| `client`: `prefetch_leaves_the_synced_version_...` | Deleted with `Site::prefetch`, which nothing called. `background_download.rs` tests its successor |

@@ -9,4 +9,7 @@
   cluster appears healthy and closes at the deadline.
 - **Script:** tests/known_bugs/privacy/slow_ledger_defers_private_site.py.
 - **Tried:** The handlers of the witness and of the report held an entry of the service queue during their ledger writes. The case still
-  failed in its one run, 6.6 s after the deadline, so the change was undone. The remaining cause was not found.
+  failed in its one run, 6.6 s after the deadline, so the change was undone.
+- **Fix:** The other cause was the site: it computed its lateness after the witness, and so declared the cluster's delay as its own. It now
+  computes that first, the witness holds an entry of the service queue, and the reports are sent beside the upload instead of before it.
+- **Limit:** If the witness ends after the deadline, the leader can close in the round trip before the begin arrives.

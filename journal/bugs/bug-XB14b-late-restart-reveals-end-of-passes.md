@@ -5,6 +5,6 @@
   It sends a step for that round only if its passes
   had ended before the kill. The same holds for an evaluation after `submit`, or of the study's last version.
 - **Cause:** The site whose passes were interrupted may have no time to repeat them.
-- **Why it is open:** Only discarding the finished step would make both sites absent. That wastes its charge, and the next witnessed
-  epsilon would show the charge anyway. docs/privacy.md excludes a step that stops because the process dies.
-- **Test:** `test_late_restart_does_not_show_which_passes_had_ended` in python/tests/test_private_release.py, which is expected to fail.
+- **Fix:** A round's charges and noisy state become durable at its release time, so a kill before it leaves no trace. See
+  [private-round.md](../private-round.md), which also replaces the fixes of XB14, PB2 and PB5.
+- **Test:** `test_late_restart_does_not_show_which_passes_had_ended` in python/tests/test_private_release.py.

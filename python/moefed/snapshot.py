@@ -41,6 +41,15 @@ class Snapshot:
         """The experts of which anything was downloaded, by the sync or by a later read."""
         self.downloaded_bytes: int = outcome["downloaded_bytes"]
 
+    def _open_whole_version(self) -> "Snapshot | None":
+        """Return the newest version of which the cache holds every expert, which may precede this one."""
+        if (version := self._native_site.get_whole_version()) is None:
+            return None
+        outcome = {"version": version, "downloaded_experts": [], "downloaded_bytes": 0}
+        snapshot = Snapshot(self._native_site, self._layout, json.dumps(outcome))
+        snapshot._fetched_experts.update(range(len(self._layout.experts)))
+        return snapshot
+
     def list_outdated_experts(self) -> list[int]:
         """Return the experts that `fetch_experts` would have to download."""
         return self._native_site.list_outdated_experts(self.version)

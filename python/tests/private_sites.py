@@ -46,6 +46,10 @@ def take_step(site, patients, compute_loss=ClinicModel.compute_loss):
     return training_round.submit()
 
 
+def read_expert_weights(worker_model):
+    return [expert[0].weight.detach() for expert in worker_model.module.experts]
+
+
 def copy_metrics(model, metrics):
     """A `compute_metrics` for patients whose records are their metrics."""
     return metrics

@@ -63,4 +63,6 @@ def test_charged_metrics_are_sent_after_a_normal_exit(start_cluster, program, ex
     cluster, result = run_program(start_cluster, program, expected_status)
     assert bool(cluster.run_command("metrics")["versions"]) == is_sent, result.stderr
     assert set(result.stdout.split()) == ({"parent"} if is_sent else set())
-    assert ("charged but not sent" in result.stderr) != is_sent
+    is_discarded = "raise_signal" in program
+    assert (("results are discarded" if is_discarded else "charged but not sent") in result.stderr) != is_sent
+    assert any(cluster.directory.rglob("patient-budgets")) != is_discarded

@@ -1,24 +1,26 @@
 """What a differential site downloads, and when it releases what it has charged. The loop's clock is simulated."""
 
 import dataclasses
-import functools
 import shutil
 import subprocess
 import threading
 from unittest.mock import Mock
 
 import pytest
+import torch
 
 import moefed
 import moefed.torch
 from moefed.torch.loop import deadline, session
-from moefed.torch.loop.private import charges, release
+from moefed.torch.loop.private import release
+from plain_model import WIDTH, export_tensors
 from private_sites import (
     ClinicModel,
     compute_loss_metric,
     copy_metrics,
     create_patients,
     name_metric,
+    read_expert_weights,
     remove_noise,
     take_step,
 )
@@ -42,8 +44,7 @@ def clock(monkeypatch):
         clock.monotonic.return_value += seconds
 
     clock = Mock(monotonic=Mock(return_value=0.0), sleep=advance_clock)
-    for module in charges, release:
-        monkeypatch.setattr(module, "time", clock)
+    monkeypatch.setattr(release, "time", clock)
     return clock
 
 
@@ -68,14 +69,15 @@ def test_close_sends_the_charged_report_at_its_release_time(cluster, clock):
         assert any(evaluation.values for evaluation in client.list_metrics())
 
 
-def test_restart_sends_the_report_that_was_charged(cluster):
-    with pytest.raises(KeyboardInterrupt), moefed.torch.Site(cluster.get_site_config(0), ClinicModel) as site:
+def test_restart_sends_the_report_that_an_error_of_the_script_has_charged(cluster):
+    with pytest.raises(ZeroDivisionError), moefed.torch.Site(cluster.get_site_config(0), ClinicModel) as site:
         next(site.iterate_rounds()).evaluate_patients(*EVALUATION)
-        raise KeyboardInterrupt
+        raise ZeroDivisionError
+    assert not cluster.run_command("metrics")["versions"]
     with moefed.torch.Site(cluster.get_site_config(0), ClinicModel) as site:
-        for _ in site.iterate_rounds(1):
-            assert not any(evaluation.values for evaluation in site.client.list_metrics())
+        next(site.iterate_rounds())
         assert any(evaluation.values for evaluation in site.client.list_metrics())
+    assert get_site_privacy(cluster)["charge_count"] == 1
 
 
 class ObservedPatients(dict):
@@ -92,15 +94,15 @@ def interrupt_passes(patients, is_interrupted):
     return ObservedPatients(patients, Mock(side_effect=KeyboardInterrupt if is_interrupted else None))
 
 
-def interrupt_round(cluster, site_index=0, completed_call_count=2):
+def interrupt_round(cluster, site_index=0, completed_call_count=2, error=KeyboardInterrupt):
     """End the site in the passes of the evaluation (0) or of the step (1), or before their release (2)."""
-    with pytest.raises(KeyboardInterrupt), moefed.torch.Site(cluster.get_site_config(site_index), ClinicModel) as site:
+    with pytest.raises(error), moefed.torch.Site(cluster.get_site_config(site_index), ClinicModel) as site:
         training_round = next(site.iterate_rounds())
         training_round.evaluate_patients(interrupt_passes(EVALUATION[0], completed_call_count == 0), *EVALUATION[1:])
         training_round.train_patients(
             interrupt_passes(create_patients(5), completed_call_count == 1), ClinicModel.compute_loss
         )
-        raise KeyboardInterrupt
+        raise error
     return site.client.state_directory
 
 
@@ -143,8 +145,8 @@ def test_overrun_after_a_restart_hides_which_passes_had_ended(cluster, clock, ca
         assert clock.monotonic() > 1350
 
 
-@pytest.mark.parametrize("has_charged_step", [False, True])
-def test_restart_on_slow_uplink_meets_the_deadline(start_cluster, clock, monkeypatch, has_charged_step):
+@pytest.mark.parametrize("has_ended_passes", [False, True])
+def test_restart_on_slow_uplink_meets_the_deadline(start_cluster, clock, monkeypatch, has_ended_passes):
     """As case PB5: the whole upload takes 48% of the round, and the restart leaves 50%. Only sleeps take time."""
 
     def get_simulated_round(client, *arguments):
@@ -152,7 +154,7 @@ def test_restart_on_slow_uplink_meets_the_deadline(start_cluster, clock, monkeyp
 
     model, get_round = ClinicModel(), moefed.Site.get_round
     cluster = start_cluster(model, "--backbone=shared", "--privacy=differential", has_floors=True)
-    encoded_bits = 32 * release.LOSSLESS_NOISE_FRACTION * sum(it.numel() for it in model.parameters())
+    encoded_bits = 32 * 0.85 * sum(it.numel() for it in model.parameters())
     monkeypatch.setattr(moefed.Site, "get_uplink_mbps", lambda _: encoded_bits / 1e6 / (0.48 * 900))
     monkeypatch.setattr(moefed.Site, "get_round", get_simulated_round)
     monkeypatch.setattr(release.OverrunTracker, "_poll_rounds", Mock())  # It follows the cluster's real clock.
@@ -161,70 +163,57 @@ def test_restart_on_slow_uplink_meets_the_deadline(start_cluster, clock, monkeyp
     arguments = remove_noise(cluster), ClinicModel, moefed.torch.UploadPolicy(encoding="lossless")
     with pytest.raises(KeyboardInterrupt), moefed.torch.Site(*arguments) as site:
         training_round = next(site.iterate_rounds())
-        patients = interrupt_passes(create_patients(20), not has_charged_step)
+        patients = interrupt_passes(create_patients(20), not has_ended_passes)
         training_round.train_patients(patients, ClinicModel.compute_loss)
         assert (link_seconds := training_round.get_selection().link_seconds) == pytest.approx(0.48 * 900)
         raise KeyboardInterrupt
     clock.sleep(450)
     with moefed.torch.Site(*arguments) as site:
-        if has_charged_step:
-            # The loop waits for the next version after it has resumed the step.
-            monkeypatch.setattr(site._session.planner, "measure_unknown_uplink", cluster.close_round)
-            next(site.iterate_rounds())
-        else:
-            link_seconds = take_step(site, create_patients(20)).selection.link_seconds
+        link_seconds = take_step(site, create_patients(20)).selection.link_seconds
         assert [it.status for it in site.client.list_receipts()] == ["accepted"]
     assert clock.monotonic() + link_seconds < 900
 
 
-class DistinguishableSitesError(Exception):
-    pass
-
-
-@pytest.mark.xfail(raises=DistinguishableSitesError, strict=True, reason="XB14b: a closed round cannot be repeated")
 def test_late_restart_does_not_show_which_passes_had_ended(cluster):
-    receipt_counts = set()
+    observations = []
     for index in 0, 2:
-        interrupt_round(cluster, index, completed_call_count=index)
+        state_directory = interrupt_round(cluster, index, completed_call_count=index)
         publish_round(cluster)
+        options = f"--config={cluster.get_site_config(index)}", f"--output={state_directory}.safetensors"
+        subprocess.run([cluster.binary, "site", "sync", *options], check=True)
+        assert not cluster.run_command("receipts", f"site-{index:03}")["receipts"]
         with moefed.torch.Site(cluster.get_site_config(index), ClinicModel) as site:
-            next(site.iterate_rounds())
-        receipt_counts.add(len(site.resumed_receipts))
-    if len(receipt_counts) > 1:
-        raise DistinguishableSitesError
+            training_round = next(site.iterate_rounds())
+            assert not site.resumed_receipts and not any(it.values for it in site.client.list_metrics())
+            assert get_site_privacy(cluster, index)["charge_count"] == 0
+            file_names = {path.name for path in state_directory.iterdir() if path.is_file()}
+            assert file_names.isdisjoint({"patient-budgets", "momentum-1.npz", "evaluation-inputs.json"})
+            assert not [*state_directory.glob("spool/*"), *state_directory.glob("*routing-history.json")]
+            training_round.train_patients(create_patients(5), ClinicModel.compute_loss)
+            observations.append((training_round.submit().max_epsilon, len(site.client.list_receipts())))
+    assert observations == [(1.6394, 1)] * 2
 
 
-@pytest.mark.parametrize(
-    "run_loop",
-    [
-        lambda it: list(it.iterate_rounds(0)),
-        lambda it: list(it.iterate_rounds(1)),
-        lambda it: next(it.iterate_rounds()),
-    ],
-    ids=["no-round", "empty-round", "break"],
-)
-def test_restarted_script_that_does_not_train_sends_the_held_results(cluster, run_loop):
-    interrupt_round(cluster)
+@pytest.mark.parametrize("closes_round", [False, True])
+def test_restart_sends_the_step_that_an_error_of_the_script_has_charged(cluster, closes_round):
+    interrupt_round(cluster, error=ZeroDivisionError)
+    if closes_round:
+        publish_round(cluster)
     with moefed.torch.Site(cluster.get_site_config(0), ClinicModel) as site:
-        run_loop(site)
-    assert [it["status"] for it in cluster.run_command("receipts", "site-000")["receipts"]] == ["accepted"]
+        list(site.iterate_rounds(0))
+    assert [it.status for it in site.resumed_receipts] == ["deferred" if closes_round else "accepted"]
     assert cluster.run_command("metrics")["versions"]
 
 
-@pytest.mark.parametrize("closes_during_download", [False, True])
-def test_held_results_of_a_closed_round_are_sent_before_the_next(cluster, monkeypatch, closes_during_download):
-    interrupt_round(cluster)
-    publish_once = functools.cache(functools.partial(publish_round, cluster))
+def test_next_loop_sends_the_step_of_an_abandoned_round_at_its_release_time(cluster, clock):
     with moefed.torch.Site(cluster.get_site_config(0), ClinicModel) as site:
-        monkeypatch.setattr(site._session.planner, "measure_unknown_uplink", publish_once)
-        if not closes_during_download:
-            publish_once()
-        take_step(site, create_patients(5))
-        assert [it.status for it in site.client.list_receipts()] == ["deferred", "accepted"]
-        assert any(evaluation.values for evaluation in site.client.list_metrics())
+        next(site.iterate_rounds()).train_patients(create_patients(5), ClinicModel.compute_loss)
+        list(site.iterate_rounds(0))
+        assert [it.status for it in site.client.list_receipts()] == ["accepted"]
+    assert 450 < clock.monotonic() < 900
 
 
-def test_restored_hold_does_not_hide_a_rollback(cluster, tmp_path):
+def test_backup_from_within_a_round_does_not_hide_a_rollback(cluster, tmp_path):
     shutil.copytree(state_directory := interrupt_round(cluster, completed_call_count=1), tmp_path / "backup")
     with moefed.torch.Site(cluster.get_site_config(0), ClinicModel) as site:
         assert take_step(site, create_patients(5)).status == "accepted"
@@ -241,7 +230,7 @@ def test_restored_hold_does_not_hide_a_rollback(cluster, tmp_path):
 @pytest.mark.parametrize("restarts", [False, True])
 def test_evaluation_of_a_newer_version_first_sends_the_earlier_report(cluster, restarts):
     if restarts:
-        interrupt_round(cluster, completed_call_count=1)
+        interrupt_round(cluster, error=ZeroDivisionError)
     with moefed.torch.Site(cluster.get_site_config(0), ClinicModel) as site:
         if not restarts:
             next(site.iterate_rounds()).evaluate_patients(*EVALUATION)
@@ -307,14 +296,14 @@ def test_stale_step_of_a_consortium_site_is_not_charged(start_cluster, model):
         assert take_step(site, create_patients(1)).max_epsilon == 1.8022
 
 
-def test_charged_step_that_would_expire_in_a_later_period_starts_at_once(cluster, clock, monkeypatch):
+def test_charged_step_that_would_expire_in_a_later_period_starts_at_once(cluster, model, clock, monkeypatch):
     with moefed.torch.Site(cluster.get_site_config(0), ClinicModel) as site:
-        plan_upload = site._session.planner.plan_upload
-        monkeypatch.setattr(
-            site._session.planner,
-            "plan_upload",
-            lambda *it: dataclasses.replace(plan_upload(*it), link_seconds=1200, reserved_seconds=1300),
+        # The gate and one expert take 1,200 s, so the release is 478 s into the round.
+        encoded_bits = 32 * sum(
+            it.numel() for part in (model.stem, model.gate, model.experts[0]) for it in part.parameters()
         )
+        monkeypatch.setattr(site.client, "get_uplink_mbps", lambda: encoded_bits / 1e6 / 1200)
+        site.set_encodings(encoding="raw", weights_format="auto")
         training_round = next(site.iterate_rounds())
         training_round.train_patients(create_patients(5), ClinicModel.compute_loss)
         clock.sleep(501)
@@ -332,6 +321,46 @@ def test_late_step_is_released_before_the_deadline_of_a_shortened_round(cluster,
         wait_for_queries(site, monkeypatch)
         assert training_round.submit().status == "deferred"
     assert clock.monotonic() == 1000, "the site slept for the period of the earlier round"
+
+
+def test_round_waits_only_for_the_used_experts_and_evaluates_the_last_whole_version(cluster, monkeypatch):
+    """Site 0 uses two experts, and site 1 changes all four in every round."""
+
+    def list_versions(training_round):
+        models = [export_tensors(cluster, version) for version in range(training_round.base_version + 1)]
+        weights = site._worker.call(read_expert_weights)
+        find_version = [
+            [torch.equal(it[f"experts.{index}.0.weight"], weights[index]) for it in models] for index in range(4)
+        ]
+        return [len(models) - 1 - matches[::-1].index(True) for matches in find_version]
+
+    def publish_all_experts():
+        with moefed.torch.Site(other_config, ClinicModel) as other_site:
+            assert len(take_step(other_site, create_patients(30)).selection.tokens) == 4
+        cluster.close_round()
+
+    patients, other_config = dict.fromkeys(range(5), torch.ones(4, WIDTH)), remove_noise(cluster, 1)
+    plan = '{"start_seconds": 0, "end_seconds": 0, "deadline_seconds": 60}'
+    with moefed.torch.Site(remove_noise(cluster), ClinicModel, weights_format="f32") as site:
+        monkeypatch.setattr(site.client, "get_downlink_mbps", lambda: 0.001)
+        monkeypatch.setattr(site._session.planner, "plan_background_download", Mock(return_value=plan))
+        used_experts = take_step(site, patients).selection.tokens.keys()
+        for version in 1, 2:
+            publish_all_experts()
+            training_round = next(site.iterate_rounds())
+            assert training_round.working_set == used_experts == {*training_round.snapshot.downloaded_experts}
+            site._session._background_download.wait(None)
+            assert training_round.evaluate_patients(*EVALUATION)
+            assert (training_round.evaluation_version, list_versions(training_round)) == (
+                version - 1,
+                [version - 1] * 4,
+            )
+            training_round.train_patients(patients, ClinicModel.compute_loss)
+            site._worker.stop()  # A restarted worker must not get the experts that have arrived meanwhile.
+            assert list_versions(training_round) == [version - (it not in used_experts) for it in range(4)]
+            assert training_round.submit().status == "accepted"
+            assert (training_round.evaluation_version, list_versions(training_round)) == (version, [version] * 4)
+    assert len(used_experts) == 2 and [it["version"] for it in cluster.run_command("metrics")["versions"]] == [0, 1]
 
 
 def test_downloads_do_not_follow_the_experts_that_the_caller_names(cluster, tmp_path):
@@ -407,11 +436,13 @@ def test_evaluation_beyond_the_metric_limit_of_its_version_is_not_charged(cluste
     bounds = {f"class-{index}": (0, 1) for index in range(64)}
     with moefed.torch.Site(cluster.get_site_config(0), ClinicModel) as site:
         (training_round := next(site.iterate_rounds())).evaluate_patients(*EVALUATION)
+        training_round.charges.release_charges()
         budgets = (path := site.client.state_directory / "patient-budgets").read_bytes()
         with pytest.raises(moefed.InvalidInputError, match="has 65 metrics"):
             training_round.evaluate_patients(
                 dict.fromkeys(range(1000), dict.fromkeys(bounds, 0.5)), copy_metrics, bounds
             )
+        training_round.charges.release_charges()
         assert path.read_bytes() == budgets
 
 

@@ -320,20 +320,12 @@ impl Site {
         Ok(call?.wait(py)?.map(Charge::new))
     }
 
-    fn hold_charges(&self, py: Python<'_>, duration_ms: u64, release_plan: String) -> PyResult<()> {
-        self.start_call(|site| async move { site.hold_charges(duration_ms, release_plan).await })?.wait(py)
+    fn hold_charges(&self) -> PyResult<()> {
+        self.get_client().map(|site| site.hold_charges())
     }
 
     fn release_charges(&self, py: Python<'_>) -> PyResult<()> {
         self.start_call(|site| async move { site.release_charges().await })?.wait(py)
-    }
-
-    fn get_release_plan(&self) -> PyResult<Option<String>> {
-        Ok(self.get_client()?.get_release_plan())
-    }
-
-    fn find_held_step(&self, base_version: u64) -> PyResult<Option<Submission>> {
-        Ok(self.get_client()?.find_held_step(Version(base_version)).map(Submission::from))
     }
 
     #[pyo3(signature = (input, charge, gradient_deviation, delta_deviation, statistics = "{}"))]

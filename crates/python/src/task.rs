@@ -92,6 +92,7 @@ impl<T: Send + 'static> Call<T> {
                 return Ok(false);
             }
             if logged_at.elapsed() >= RETRY_LOG_INTERVAL {
+                self.log.show_download_progress(py)?;
                 self.log.log_retry_since(py, std::mem::replace(&mut logged_at, Instant::now()))?;
             }
         }

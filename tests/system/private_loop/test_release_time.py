@@ -112,5 +112,4 @@ def test_close_waits_for_a_site_whose_witness_and_report_a_slow_ledger_delays():
         time.sleep(deadline - 3.5 - time.monotonic())
         with delay_fsyncs(cluster):
             receipt = training_round.submit()
-    with expect_failure("XB10"):
-        assert receipt.status == "accepted"
+    assert receipt.status == "accepted"

@@ -7,7 +7,8 @@
 //! - A charge extends only a record that the cluster has witnessed, and raises its count by at most one. A lost or
 //!   rolled-back record therefore never overtakes the cluster's count.
 //! - A copy of the witnessed count is beside the key, because a restore lowers the cluster's.
-//! - While a [`Hold`] is on disk, no charge after it has been offered to the cluster.
+//! - Held charges are in memory only, so their results cannot be sent. A process that ends before their release leaves
+//!   no trace of them, and so none of how far its passes had got. journal/private-round.md has the alternatives.
 //! - Patients are known by keyed hashes, and the key is outside the state directory.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,6 +31,7 @@ use serde::{Deserialize, Serialize};
 
 use super::accountant::{Cost, compute_budget, compute_epsilon};
 use super::campaign::{Campaign, ChargeKind, ChargeTerms, advance_campaign};
+use super::log::PrivacyLogEntry;
 use super::noisy_sum::{NoisySumBuilder, compute_max_norm};
 use crate::site::state_directory::ignore_missing;
 use crate::{ClientError, Result};
@@ -37,8 +39,6 @@ use crate::{ClientError, Result};
 const BUDGETS_FILE: &str = "patient-budgets";
 const BUDGETS_FORMAT: u32 = 1;
 const CHARGE_COUNT_FORMAT: u32 = 1;
-const HOLD_FILE: &str = "held-charges";
-const HOLD_FORMAT: u32 = 1;
 /// More than can be spooled at once: a site has one undecided step, and its acknowledged ones are soon published.
 const NAMED_SUBMISSION_COUNT: usize = 16;
 
@@ -54,18 +54,6 @@ struct BudgetRecord {
     submissions: Vec<SubmissionId>,
     /// Those of the latest evaluated version.
     reports: Vec<MetricReport>,
-}
-
-/// Hides a round's charges from the cluster until their release, also after a restart. It is written before the passes,
-/// so neither its existence nor its expiry depends on their duration.
-#[derive(Serialize, Deserialize)]
-struct Hold {
-    witnessed: SitePrivacy,
-    /// The latest submission that `witnessed` covers.
-    witnessed_submission: Option<SubmissionId>,
-    expires_at_ms: u64,
-    /// In the caller's format.
-    release_plan: String,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -84,7 +72,10 @@ pub(crate) struct PatientBudgets {
     config: PrivacyConfig,
     record: BudgetRecord,
     witness_state: WitnessState,
-    hold: Option<Hold>,
+    pub is_holding: bool,
+    /// `record` with the held charges, if there are any.
+    held_record: Option<BudgetRecord>,
+    pub held_log_entries: Vec<PrivacyLogEntry>,
 }
 
 /// What a charge pays for.
@@ -182,10 +173,17 @@ impl PatientBudgets {
         let file_name = format!("{}.{}.charges", config.site, &account_hash[..16]);
         let charge_count_path = config.privacy.key_file.as_ref().map(|key_path| key_path.with_file_name(file_name));
         let (config, record) = (config.privacy.clone(), record.unwrap_or_default());
-        let hold = read_optional_file(&*file_system, &path.with_file_name(HOLD_FILE))?;
-        // Without a damaged hold, the charges are sent as after its expiry.
-        let hold = hold.and_then(|encoded| decode_record(HOLD_FORMAT, &encoded).ok());
-        Ok(Self { file_system, path, charge_count_path, config, record, witness_state: WitnessState::Unknown, hold })
+        Ok(Self {
+            file_system,
+            path,
+            charge_count_path,
+            config,
+            record,
+            witness_state: WitnessState::Unknown,
+            is_holding: false,
+            held_record: None,
+            held_log_entries: Vec::new(),
+        })
     }
 
     /// Applies the epsilon and the delta of `config` to later charges, where they are lower than the current ones.
@@ -230,7 +228,8 @@ impl PatientBudgets {
                 terms.budget_share
             )));
         }
-        let (record, budget) = (&self.record, compute_budget(self.config.get_epsilon(), self.config.get_delta()));
+        let (record, budget) =
+            (self.get_latest_record(), compute_budget(self.config.get_epsilon(), self.config.get_delta()));
         let Some((campaign, rule)) = advance_campaign(record.campaign.as_ref(), terms, budget, get_unix_millis())
         else {
             return Ok(None);
@@ -259,18 +258,26 @@ impl PatientBudgets {
         }))
     }
 
-    pub fn commit_charge(&mut self, charge: Charge, release: Release) -> Result<()> {
-        if self.witness_state == WitnessState::Unknown || charge.previous_id != self.record.charge_id {
+    fn get_latest_record(&self) -> &BudgetRecord {
+        self.held_record.as_ref().unwrap_or(&self.record)
+    }
+
+    fn check_is_extensible(&self, previous_id: Option<Hash>) -> Result<()> {
+        if self.witness_state == WitnessState::Unknown || previous_id != self.get_latest_record().charge_id {
             let message = "the patients' budgets are not witnessed, or were charged since this charge was planned";
             return Err(ClientError::InvalidInput(message.into()));
         }
+        Ok(())
+    }
+
+    pub fn commit_charge(&mut self, charge: Charge, release: Release) -> Result<()> {
+        self.check_is_extensible(charge.previous_id)?;
         let mut record = BudgetRecord {
             key_hash: Some(Hash::compute(&self.load_key()?.0)),
-            charge_count: self.record.charge_count + u64::from(self.witness_state == WitnessState::Witnessed),
             charge_id: Some(Hash(StdRng::from_os_rng().random())),
             max_spent_cost: charge.get_max_spent_cost(),
             campaign: Some(charge.campaign),
-            ..self.record.clone()
+            ..self.get_latest_record().clone()
         };
         for (patient, cost) in charge.patients.into_iter().zip(charge.costs) {
             *record.spent_costs.entry(patient).or_default() += cost;
@@ -286,6 +293,25 @@ impl PatientBudgets {
             }
             Release::Absence => {}
         }
+        if self.is_holding {
+            self.held_record = Some(record);
+            return Ok(());
+        }
+        self.write_record(record)
+    }
+
+    /// Makes the held charges durable, and ends the hold.
+    pub fn release_charges(&mut self) -> Result<()> {
+        if let Some(record) = self.held_record.clone() {
+            self.check_is_extensible(record.charge_id)?;
+            self.write_record(record)?;
+        }
+        (self.is_holding, self.held_record) = (false, None);
+        Ok(())
+    }
+
+    fn write_record(&mut self, mut record: BudgetRecord) -> Result<()> {
+        record.charge_count = self.record.charge_count + u64::from(self.witness_state == WitnessState::Witnessed);
         let encoded = encode_record(BUDGETS_FORMAT, &record);
         self.file_system.write_file_atomically(&self.path, &encoded).map_err(ClientError::wrap_io(&self.path))?;
         (self.record, self.witness_state) = (record, WitnessState::Extended);
@@ -296,8 +322,17 @@ impl PatientBudgets {
         self.record.submissions.contains(&id)
     }
 
+    pub fn is_held(&self, id: SubmissionId) -> bool {
+        self.get_latest_record().submissions.contains(&id) && !self.is_charged(id)
+    }
+
     pub fn list_charged_reports(&self) -> &[MetricReport] {
         &self.record.reports
+    }
+
+    /// Includes the held reports.
+    pub fn list_latest_reports(&self) -> &[MetricReport] {
+        &self.get_latest_record().reports
     }
 
     /// Returns the most epsilon that any patient can have spent.
@@ -309,81 +344,21 @@ impl PatientBudgets {
         self.witness_state == WitnessState::Witnessed
     }
 
-    /// Holds the charges that follow the witnessed record, or updates their hold.
-    pub fn hold_charges(&mut self, duration_ms: u64, release_plan: String) -> Result<()> {
-        let (witnessed, witnessed_submission) = match (self.witness_state, &self.hold) {
-            (WitnessState::Witnessed, _) => (self.build_site_privacy(), self.record.submissions.first().copied()),
-            (WitnessState::Extended, Some(hold)) => (hold.witnessed, hold.witnessed_submission),
-            _ => return Ok(()),
-        };
-        let hold =
-            Hold { witnessed, witnessed_submission, expires_at_ms: get_unix_millis() + duration_ms, release_plan };
-        let (path, encoded) = (self.path.with_file_name(HOLD_FILE), encode_record(HOLD_FORMAT, &hold));
-        // A failed write may have created the file, which `release_charges` must then remove.
-        self.hold = Some(hold);
-        self.file_system.write_file_atomically(&path, &encoded).map_err(ClientError::wrap_io(&path))
-    }
-
-    /// Removes the hold durably.
-    pub fn release_charges(&mut self) -> Result<()> {
-        if self.hold.is_some() {
-            let path = self.path.with_file_name(HOLD_FILE);
-            ignore_missing(self.file_system.remove_file(&path)).map_err(ClientError::wrap_io(&path))?;
-            self.sync_directory()?;
-            self.hold = None;
-        }
-        Ok(())
-    }
-
-    /// Ignores a hold that has expired, or that the record does not extend, as after the rollback of one file.
-    fn get_hold(&self) -> Option<&Hold> {
-        self.hold.as_ref().filter(|hold| {
-            let is_extended = hold.witnessed.charge_id != self.record.charge_id;
-            get_unix_millis() < hold.expires_at_ms
-                && hold.witnessed.mode == self.config.get_mode()
-                && hold.witnessed.charge_count + u64::from(is_extended) == self.record.charge_count
-        })
-    }
-
-    pub fn get_release_plan(&self) -> Option<String> {
-        self.get_hold().map(|hold| hold.release_plan.clone())
-    }
-
-    pub fn is_held(&self, id: SubmissionId) -> bool {
-        self.get_hold().is_some_and(|hold| {
-            self.record.submissions.iter().take_while(|it| Some(**it) != hold.witnessed_submission).any(|it| *it == id)
-        })
-    }
-
-    /// Returns what to offer to the cluster instead of the held charges, if there are any.
-    pub fn begin_held_witness(&self) -> Result<Option<SitePrivacy>> {
-        match self.get_hold().filter(|hold| hold.witnessed.charge_id != self.record.charge_id) {
-            Some(hold) if self.read_charge_count()? <= hold.witnessed.charge_count => Ok(Some(hold.witnessed)),
-            _ => Ok(None),
-        }
-    }
-
-    pub fn finish_held_witness(&mut self) {
-        self.witness_state = WitnessState::Extended;
-    }
-
     /// Returns what to offer to the cluster. A killed process may have renamed the file without syncing its directory,
     /// and a witnessed charge must survive a power loss.
     pub fn begin_witness(&mut self) -> Result<SitePrivacy> {
-        if self.get_hold().is_none_or(|hold| hold.witnessed.charge_id != self.record.charge_id) {
-            self.release_charges()?;
-        }
         if self.witness_state == WitnessState::Unknown {
             self.sync_directory()?;
         } else if self.witness_state == WitnessState::Extended {
             self.witness_state = WitnessState::Unknown;
         }
-        Ok(self.build_site_privacy())
-    }
-
-    fn build_site_privacy(&self) -> SitePrivacy {
         let BudgetRecord { charge_count, charge_id, .. } = self.record;
-        SitePrivacy { mode: self.config.get_mode(), charge_count, charge_id, max_epsilon: self.compute_max_epsilon() }
+        Ok(SitePrivacy {
+            mode: self.config.get_mode(),
+            charge_count,
+            charge_id,
+            max_epsilon: self.compute_max_epsilon(),
+        })
     }
 
     fn sync_directory(&self) -> Result<()> {

@@ -10,7 +10,6 @@ use moefed_protocol::privacy::MergedNoise;
 use moefed_protocol::{Ancestry, ErrorCode, ExpertIndex, ModelLayout, Receipt, StripeIndex, Version};
 use tokio::time::Instant;
 
-use super::submitter::WitnessScope;
 use super::{PreparedSubmission, ScreenedInput, Site, SyncOutcome};
 use crate::{ListedReceipt, Result, StripeSink};
 
@@ -191,7 +190,7 @@ impl Site {
     /// Has the cluster witness the record of the patients' budgets, without held charges. It must precede a round's
     /// first charge.
     pub async fn witness_charges(&self) -> Result<MergedNoise> {
-        match self.submitter.witness_charges(WitnessScope::ReleasedCharges).await {
+        match self.submitter.witness_charges().await {
             // The study is read-only. No charge is planned, and none can be committed while the record is unwitnessed.
             Err(error) if error.get_api_code() == Some(ErrorCode::Released) => Ok(MergedNoise::default()),
             result => result,
@@ -200,8 +199,10 @@ impl Site {
 
     /// Like [`Self::witness_charges`], but sends no request if an earlier or a running one succeeds for the same record.
     pub async fn require_witness(&self) -> Result<()> {
-        drop(self.submitter.witness_lock.lock().await);
-        if self.submitter.budgets.lock().is_witnessed() { Ok(()) } else { self.witness_charges().await.map(drop) }
+        match self.submitter.require_witness().await {
+            Err(error) if error.get_api_code() == Some(ErrorCode::Released) => Ok(()),
+            result => result,
+        }
     }
 
     /// Returns the receipts that this site has received for its recent bases, by base version.

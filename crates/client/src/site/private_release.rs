@@ -3,9 +3,9 @@
 //! The order is: spool, log, charge, witness, send. A crash before the charge leaves a spool that is deleted unsent. A
 //! crash after it leaves one whose same bytes are sent again. So no charge is refunded, repeated or wasted.
 //! Metrics have no receipt that would show whether they were sent, so they are logged after their charge.
+//! Under a hold, the log and the charge wait for the release.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::Ordering;
 
 use moefed_platform::process::{get_unix_millis, run_blocking};
 use moefed_protocol::evaluation::{MetricReport, ReportStatus, check_metric_count};
@@ -13,7 +13,6 @@ use moefed_protocol::privacy::{DeclaredNoise, NoisySum, PrivacyConfig};
 use moefed_protocol::{ErrorCode, FeatureLevel, TokenCounts, Version};
 
 use super::prepare::{Prepared, SpoolMode};
-use super::submitter::WitnessScope;
 use super::{PreparedSubmission, Site, SubmissionInput};
 use crate::Result;
 use crate::evaluations::send_report;
@@ -37,33 +36,34 @@ impl Site {
         run_blocking(move || budgets.lock().plan_charge(terms, &identifiers)).await
     }
 
-    /// Hides later charges and their step from the cluster for `duration_ms`, or until they are released or sent. It
-    /// stores `release_plan` for a restart, and sends no request.
-    pub async fn hold_charges(&self, duration_ms: u64, release_plan: String) -> Result<()> {
-        let budgets = self.submitter.budgets.clone();
-        run_blocking(move || budgets.lock().hold_charges(duration_ms, release_plan)).await
+    /// Keeps later charges in memory until [`Self::release_charges`]. None of their results can be sent before that.
+    pub fn hold_charges(&self) {
+        self.submitter.budgets.lock().is_holding = true;
     }
 
-    /// Ends the hold. It sends no request.
+    /// Logs the held charges and makes them durable. It sends no request.
     pub async fn release_charges(&self) -> Result<()> {
         let budgets = self.submitter.budgets.clone();
-        run_blocking(move || budgets.lock().release_charges()).await
+        let (entries, reports) = {
+            let budgets = budgets.lock();
+            let mut reports = budgets.list_latest_reports().to_vec();
+            reports.retain(|report| !budgets.list_charged_reports().contains(report));
+            (budgets.held_log_entries.clone(), reports)
+        };
+        for entry in entries {
+            self.append_to_privacy_log(entry).await?;
+            budgets.lock().held_log_entries.remove(0);
+        }
+        run_blocking(move || budgets.lock().release_charges()).await?;
+        self.log_charged_reports(&reports).await
     }
 
-    /// Returns `None` without a hold.
-    pub fn get_release_plan(&self) -> Option<String> {
-        self.submitter.budgets.lock().get_release_plan()
-    }
-
-    /// Returns the charged step on `base_version`, if it is held.
-    pub fn find_held_step(&self, base_version: Version) -> Option<PreparedSubmission> {
-        let mut submissions = self.submitter.spool.list_submissions().into_iter();
-        let budgets = self.submitter.budgets.lock();
-        let submission =
-            submissions.find(|it| it.entry.key.base_version == base_version && budgets.is_held(it.get_id()))?;
-        // No request was made about it. Its upload must not differ from that of a step which this process spooled.
-        submission.is_new.store(true, Ordering::Relaxed);
-        Some(PreparedSubmission(Prepared::Spooled(submission)))
+    async fn log_step(&self, entry: PrivacyLogEntry) -> Result<()> {
+        if !self.submitter.budgets.lock().is_holding {
+            return self.append_to_privacy_log(entry).await;
+        }
+        self.submitter.budgets.lock().held_log_entries.push(entry);
+        Ok(())
     }
 
     async fn commit_charge(&self, charge: Charge, release: Release) -> Result<()> {
@@ -95,7 +95,7 @@ impl Site {
         let entry =
             PrivacyLogEntry::new(&self.config.privacy, input.base_version, input.tokens, None, Withheld::default());
         let (max_epsilon, submission_id) = (Some(max_epsilon), Some(prepared.get_id()));
-        self.append_to_privacy_log(PrivacyLogEntry { max_epsilon, submission_id, ..entry }).await?;
+        self.log_step(PrivacyLogEntry { max_epsilon, submission_id, ..entry }).await?;
         self.commit_charge(charge, Release::Submission(prepared.get_id())).await.map(|()| prepared)
     }
 
@@ -104,7 +104,7 @@ impl Site {
         let withheld = Withheld { tensors: [("all tensors".into(), cause)].into(), ..Withheld::default() };
         let entry = PrivacyLogEntry::new(&self.config.privacy, base_version, TokenCounts::default(), None, withheld);
         let max_epsilon = charge.as_ref().map(Charge::compute_max_epsilon);
-        self.append_to_privacy_log(PrivacyLogEntry { max_epsilon, ..entry }).await?;
+        self.log_step(PrivacyLogEntry { max_epsilon, ..entry }).await?;
         let Some(charge) = charge else { return Ok(()) };
         self.charge_absence(charge).await
     }
@@ -122,7 +122,8 @@ impl Site {
         let names = earlier_reports.iter().chain(&reports).flat_map(|report| report.metrics.keys());
         check_metric_count(BTreeSet::from_iter(names).len())?;
         self.commit_charge(charge, Release::Reports(reports.clone())).await?;
-        self.log_charged_reports(&reports).await
+        let is_holding = self.submitter.budgets.lock().is_holding;
+        if is_holding { Ok(()) } else { self.log_charged_reports(&reports).await }
     }
 
     /// Appends those of `reports` that the log lacks.
@@ -152,15 +153,16 @@ impl Site {
         Ok(())
     }
 
-    /// Returns the charged reports of the version that was evaluated last.
+    /// Returns the charged or held reports of the version that was evaluated last.
     pub fn list_charged_reports(&self) -> Vec<MetricReport> {
-        self.submitter.budgets.lock().list_charged_reports().to_vec()
+        self.submitter.budgets.lock().list_latest_reports().to_vec()
     }
 
-    /// Returns the status of the last report. Sending one again costs nothing.
+    /// Leaves out the held reports, and returns the status of the last. Sending one again costs nothing.
     pub async fn send_charged_reports(&self) -> Result<ReportStatus> {
-        let (reports, mut status) = (self.list_charged_reports(), ReportStatus::Withheld);
-        match self.submitter.require_witness(WitnessScope::AllCharges).await {
+        let (reports, mut status) =
+            (self.submitter.budgets.lock().list_charged_reports().to_vec(), ReportStatus::Withheld);
+        match self.submitter.require_witness().await {
             Err(error) if error.get_api_code() == Some(ErrorCode::Released) => return Ok(ReportStatus::Refused),
             result => result?,
         }

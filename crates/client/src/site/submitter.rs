@@ -18,13 +18,6 @@ use crate::connection::{Connection, Request};
 use crate::privacy::budgets::PatientBudgets;
 use crate::{ClientError, Result};
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum WitnessScope {
-    /// Leaves out the charges that wait for their release time.
-    ReleasedCharges,
-    AllCharges,
-}
-
 #[derive(Clone)]
 pub(super) struct Submitter {
     pub config: Arc<SiteConfig>,
@@ -49,26 +42,25 @@ pub(super) struct Submitter {
 }
 
 impl Submitter {
-    pub async fn witness_charges(&self, scope: WitnessScope) -> Result<MergedNoise> {
+    pub async fn witness_charges(&self) -> Result<MergedNoise> {
+        let _witness_guard = self.witness_lock.lock().await;
+        self.send_witness().await
+    }
+
+    /// Sends no request if an earlier or a running one succeeds for the same record.
+    pub async fn require_witness(&self) -> Result<()> {
+        let _witness_guard = self.witness_lock.lock().await;
+        if self.budgets.lock().is_witnessed() { Ok(()) } else { self.send_witness().await.map(drop) }
+    }
+
+    async fn send_witness(&self) -> Result<MergedNoise> {
         if self.rounds.get_round_for_level(FeatureLevel::V3).await?.get_feature_level() < FeatureLevel::V3 {
             let message = "private steps need a cluster at feature level 3; ask its operator to upgrade every node";
             return Err(ClientError::InvalidInput(message.into()));
         }
-        let _witness_guard = self.witness_lock.lock().await;
-        let send_privacy = |privacy| self.connection.request_json(Request::put_json("/v1/privacy".into(), &privacy));
-        let budgets = self.budgets.clone();
-        if scope == WitnessScope::ReleasedCharges
-            && let Some(privacy) = run_blocking(move || budgets.lock().begin_held_witness()).await?
-        {
-            match send_privacy(privacy).await {
-                // The hold is from a backup, or the study is read-only. The answer to the whole record decides.
-                Err(error) if matches!(error.get_api_code(), Some(ErrorCode::Conflict | ErrorCode::Released)) => {}
-                result => return result.inspect(|_| self.budgets.lock().finish_held_witness()),
-            }
-        }
         let budgets = self.budgets.clone();
         let privacy = run_blocking(move || budgets.lock().begin_witness()).await?;
-        match send_privacy(privacy).await {
+        match self.connection.request_json(Request::put_json("/v1/privacy".into(), &privacy)).await {
             Err(error) if error.get_api_code() == Some(ErrorCode::Conflict) => {
                 Err(self.budgets.lock().create_rollback_error(error))
             }
@@ -91,11 +83,6 @@ impl Submitter {
         if !self.budgets.lock().is_charged(submission.get_id()) {
             return Err(ClientError::SpoolDamaged(submission.get_id()));
         }
-        let is_held = self.budgets.lock().is_held(submission.get_id());
-        self.require_witness(if is_held { WitnessScope::AllCharges } else { WitnessScope::ReleasedCharges }).await
-    }
-
-    pub async fn require_witness(&self, scope: WitnessScope) -> Result<()> {
-        if self.budgets.lock().is_witnessed() { Ok(()) } else { self.witness_charges(scope).await.map(drop) }
+        self.require_witness().await
     }
 }

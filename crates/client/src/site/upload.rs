@@ -120,6 +120,10 @@ impl Submitter {
         submission: &Arc<SpooledSubmission>,
         early_upload: Option<EarlyUpload>,
     ) -> Result<Receipt> {
+        let manifest = &submission.entry.manifest;
+        let unsent_bytes = manifest.get_encoded_bytes() - early_upload.as_ref().map_or(0, |early| early.byte_count);
+        // The time that the cluster takes to witness the charge is not the site's lateness.
+        let first_lateness = self.connection.estimate_lateness(manifest.base_version, unsent_bytes);
         match self.check_charge(submission).await {
             // A finished study witnesses no charge after its backup, so not even the submission's id may be sent.
             Err(ClientError::Api(ApiError { code: ErrorCode::Released, .. })) => {
@@ -134,10 +138,8 @@ impl Submitter {
         };
         let first_upload = async {
             let is_new = submission.is_new.swap(false, Ordering::Relaxed);
-            let manifest = &submission.entry.manifest;
-            let unsent_bytes = manifest.get_encoded_bytes() - early_upload.as_ref().map_or(0, |early| early.byte_count);
             // A later begin may follow a delay of the cluster, and has fewer bytes left to send.
-            let lateness = is_new.then(|| self.connection.estimate_lateness(manifest.base_version, unsent_bytes));
+            let lateness = is_new.then_some(first_lateness);
             if is_new && early_upload.is_none() && self.is_within_known_limit(submission).await? {
                 return self.upload_during_begin(submission, lateness).await;
             }

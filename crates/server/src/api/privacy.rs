@@ -27,6 +27,8 @@ pub(super) async fn witness_charges(
 ) -> HttpResult<Json<MergedNoise>> {
     caller.check_rate(&context.admission.submission_requests)?;
     let (privacy, _reservation) = read_json::<SitePrivacy>(&context, &caller.name, body, MAX_BODY_BYTES).await?;
+    // A private site's upload begins with this request, so the close must wait for it.
+    let _queue_entry = context.load.queue.add_request();
     caller
         .credential
         .propose_operation(&context, Operation::WitnessCharges { site: caller.name.to_string(), privacy })

@@ -2,12 +2,11 @@
 
 Invariants:
 - The model is written only before a round's first forward pass. The gate and `working_set` then hold the version of
-  `snapshot`, and every other expert holds the newest version in the site's cache.
+  `snapshot`, and every other expert holds the newest version that the cache had then.
 - At most one submission is undecided, and the carry store is settled before the next one is built.
 """
 
 import json
-import math
 import os
 import time
 from abc import ABC, abstractmethod
@@ -20,16 +19,16 @@ from typing import Any, Literal
 
 from numpy.typing import NDArray
 
+from moefed import _native
 from moefed._arguments import Encoding, WeightsFormat
 from moefed._state_files import LOGGER
 from moefed.carry import CarryStore
-from moefed.errors import InvalidInputError, StudyFinishedError, VersionReleasedError
+from moefed.errors import InvalidInputError, MoefedError, StudyFinishedError, VersionReleasedError
 from moefed.receipts import Receipt, RefusalReason, Status
 from moefed.rounds import RoundInfo
 from moefed.site import Site
 from moefed.snapshot import Snapshot
 from moefed.torch.loop.deadline import check_is_running, wait_for_deadline
-from moefed.torch.loop.release_plan import read_release_plan
 from moefed.torch.loop.upload_planner import UploadPlanner
 from moefed.torch.loop.working_set import RoutingHistory, select_outside_experts
 from moefed.upload import Upload
@@ -69,9 +68,7 @@ class ClusterSession(ABC):
         self._min_version = 0
         self._withheld_version: int | None = None
         self._upload: Upload | None = None
-
-    def start_loop(self, round_count: int | None) -> list[Receipt]:
-        return self.resume_submissions(_get_last_version() if round_count is None or round_count > 0 else 0)
+        self._background_download: _native.Task | None = None
 
     def load_round(self) -> bool:
         """Load the next round's version, or return False after loading the study's last one."""
@@ -98,21 +95,15 @@ class ClusterSession(ABC):
         self.planner.policy = replace(self.planner.policy, encoding=encoding)
         self.weights_format = weights_format
 
-    def resume_submissions(self, last_version: float = math.inf) -> list[Receipt]:
+    def resume_submissions(self) -> list[Receipt]:
         """Finish the interrupted submissions, and continue after the last version that the site contributed to."""
-        if read_release_plan(self.client._native_site) is not None:
-            self.client._native_site.release_charges()
-        return self._resume_released_submissions()
-
-    def _resume_released_submissions(self) -> list[Receipt]:
         try:
             resumed_receipts = self.client.resume_submissions()
         except InvalidInputError as error:
             # The operator may have lowered a limit. The client has removed that spool, and any other error recurs.
             resumed_receipts = self.client.resume_submissions()
             LOGGER.error("an interrupted submission was discarded: %s", error)
-        if read_release_plan(self.client._native_site) is None:
-            self.resume_reports()
+        self.resume_reports()
         self._upload = self._withheld_version = None
         receipts = self.client.list_receipts()
         self._settle_carry(resumed_receipts + receipts)
@@ -134,7 +125,7 @@ class ClusterSession(ABC):
             self.carry.settle_submission(False, is_outlier=any(it.outlier for it in receipts))
 
     def resume_reports(self) -> None:
-        """Send the metrics that were charged and may still have waited for their release time."""
+        """Send the metrics that were charged, and may not have arrived."""
         native_site = self.client._native_site
         if self.client.privacy_mode == "differential" and (reports := json.loads(native_site.list_charged_reports())):
             round_info = self.client.get_round()
@@ -187,6 +178,18 @@ class ClusterSession(ABC):
         self._load_snapshot(snapshot, working_set, is_round=True)
         self._loaded_version, self._min_version, self._withheld_version = snapshot.version, snapshot.version + 1, None
         return snapshot
+
+    def start_background_download(self, round_info: RoundInfo, remaining_seconds: float) -> None:
+        """Bring the experts outside the working set into the cache during the round."""
+        try:
+            if self._background_download is not None:
+                self._background_download.wait(timedelta())
+        except MoefedError as error:
+            LOGGER.warning("the previous round's download of the experts outside the working set failed: %s", error)
+        self._background_download = None
+        if self.snapshot is not None and self._fixed_working_set is None and self.list_new_experts(None):
+            plan = self.planner.plan_background_download(round_info, remaining_seconds)
+            self._background_download = self.client._native_site.start_background_download(self.snapshot.version, plan)
 
     @abstractmethod
     def _observe_revert(self) -> None:

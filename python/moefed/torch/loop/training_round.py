@@ -83,6 +83,7 @@ class TrainingRound(BatchSource, WithoutPrivateCalls):
         self.reserved_experts = round_info.reserved_experts
         """The experts that are reserved for this site. Its training is routed to them."""
         self._extend_working_set(self.reserved_experts)
+        session.start_background_download(round_info, self._window_seconds)
 
     def report_metrics(self, metrics: Mapping[str, SupportsFloat], *, record_count: int) -> Status:
         """Report the scores of `base_version`, measured after `load_experts()` and before the first training step."""

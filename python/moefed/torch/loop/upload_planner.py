@@ -3,6 +3,7 @@
 import json
 from collections.abc import Callable, Collection, Iterable, Mapping
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any, Literal, get_args
 
 from moefed import _native
@@ -91,14 +92,18 @@ class UploadPlan:
     reserved_seconds: float
     """How long before the deadline training must end, for the deadline and for the cluster's schedule."""
 
-    def limit_reserved_seconds(self, window_seconds: float) -> float:
-        """In a window of a few seconds, `reserved_seconds` would leave no time for a private step's passes."""
-        return min(self.reserved_seconds, (window_seconds + self.link_seconds) / 2)
+
+@dataclass(frozen=True)
+class ReleasePlan:
+    upload: UploadPlan
+    release_seconds: float
+    can_finish: bool
+    is_last_period: bool
 
 
 class UploadPlanner:
-    def __init__(self, site: Site, policy: UploadPolicy) -> None:
-        self.policy = policy
+    def __init__(self, site: Site, policy: UploadPolicy, *, is_private: bool = False) -> None:
+        self.policy, self._is_private = policy, is_private
         self.excluded_experts = {site.layout.check_expert(expert) for expert in policy.excluded_experts}
         self.encoded_fractions: dict[Encoding, float] = {}
         """The measured sizes of the site's deltas, as fractions of their float32 size."""
@@ -107,14 +112,15 @@ class UploadPlanner:
         self._site = site
         self._expert_bytes = [4 * group.word_count for group in site.layout.experts]
         self._gate_bytes = 4 * site.layout.gate.word_count
+        self._router_bytes = sum(4 * part.word_count for part in site.layout.gate.parts if part.role == "router")
         self._preparation_seconds_per_byte: float | None = None
 
-    def _call_planner(self, function: Callable[[str], str], round_info: RoundInfo, argument: object) -> Any:
+    def _bind_planner(self, function: Callable[[str], str], round_info: RoundInfo) -> Callable[[object], Any]:
         site, policy = self._site, self.policy
         planner = {
-            "is_private": False,
+            "is_private": self._is_private,
             "gate_bytes": self._gate_bytes,
-            "router_bytes": 0,
+            "router_bytes": self._router_bytes,
             "expert_bytes": self._expert_bytes,
             "max_experts": policy.max_experts,
             "max_upload_seconds": policy.max_upload_seconds,
@@ -137,7 +143,7 @@ class UploadPlanner:
             },
             "reserved_experts": list(round_info.reserved_experts),
         }
-        return call_with_json(function, planner, terms, argument)
+        return partial(call_with_json, function, planner, terms)
 
     def plan_upload(
         self,
@@ -163,7 +169,20 @@ class UploadPlanner:
             "remaining_seconds": remaining_seconds,
             "is_background": is_background,
         }
-        return UploadPlan(**self._call_planner(_native.plan_upload, round_info, demand))
+        return UploadPlan(**self._bind_planner(_native.plan_upload, round_info)(demand))
+
+    def create_release_planner(self, round_info: RoundInfo) -> Callable[..., ReleasePlan]:
+        """The result takes the fields of `ReleaseDemand`. It uses the present link rates whenever it is called."""
+        call_planner = self._bind_planner(_native.plan_release, round_info)
+
+        def plan_release(**demand: object) -> ReleasePlan:
+            fields = call_planner(demand)
+            return ReleasePlan(UploadPlan(**fields.pop("upload")), **fields)
+
+        return plan_release
+
+    def plan_background_download(self, round_info: RoundInfo, remaining_seconds: float) -> str:
+        return json.dumps(self._bind_planner(_native.plan_background_download, round_info)(remaining_seconds))
 
     def plan_download(
         self,
@@ -174,11 +193,11 @@ class UploadPlanner:
     ) -> tuple[list[int], int]:
         """Return the experts to update, and how many of them to time before a second call, with `first_batch`."""
         demand = {"priorities": priorities, "missing_experts": (), "format": weights_format, "first_batch": first_batch}
-        plan = self._call_planner(_native.plan_download, round_info, demand)
+        plan = self._bind_planner(_native.plan_download, round_info)(demand)
         return plan["experts"], plan["first_batch_count"]
 
     def select_weights_format(self, experts: Iterable[int], round_info: RoundInfo) -> WeightsFormat:
-        weights_format: WeightsFormat = self._call_planner(_native.select_weights_format, round_info, list(experts))
+        weights_format: WeightsFormat = self._bind_planner(_native.select_weights_format, round_info)(list(experts))
         return weights_format
 
     def measure_unknown_uplink(self) -> None:

@@ -1,8 +1,11 @@
-"""Plans a round's charges, holds them through a restart, and sends what they paid for at the release time."""
+"""Plans a round's charges, and sends what they pay for at the release time.
+
+Invariant: in differential mode, nothing that the passes have computed is stored before the release, except a spool that
+a restart deletes. So a restarted site behaves the same, however far its passes had got.
+"""
 
 import json
 import threading
-import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from typing import Any
@@ -12,10 +15,9 @@ from moefed._state_files import LOGGER, read_record, write_record
 from moefed.errors import InvalidInputError
 from moefed.receipts import Status
 from moefed.torch.loop.private.passes import FailedPassesError, PatientPasses
-from moefed.torch.loop.private.release import MIN_RESTART_SECONDS, ReleaseSchedule
+from moefed.torch.loop.private.release import ReleaseSchedule
 from moefed.torch.loop.private.session import PrivateSession
 from moefed.torch.loop.private.update import StepSettings
-from moefed.torch.loop.release_plan import ReleasePlan, hold_charges, read_release_plan
 
 MIN_CLOSE_TIMEOUT_SECONDS = 15
 FAILURES_FORMAT_VERSION = 1
@@ -32,16 +34,12 @@ class RoundCharges:
         self.has_report = self.has_started_upload = False
         self.submission: _native.Submission | None = None
         """The charged step."""
+        self.evaluation_entries: dict[int, dict[str, Any]] = {}
+        """By version, the entries of `EvaluationInputs`, including the held ones."""
+        self._failures_path = session.client.state_directory / "failed-passes.json"
+        self._failure_entries = read_record(self._failures_path, FAILURES_FORMAT_VERSION).get("entries", {})
         if self._is_differential and self._round_info.feature_level >= 3:
             self._require_witness()
-        is_repeated = schedule.repeated_plan is not None
-        self.held_step = self._client.find_held_step(self._version) if is_repeated else None
-        """The step that was charged before a restart, until its upload starts."""
-        if is_repeated and read_release_plan(self._client) is None:
-            session.send_held_results()  # The hold has expired, or was restored from a backup.
-        elif is_repeated:
-            reports = json.loads(self._client.list_charged_reports())
-            self.has_report = any(report["version"] == self._version for report in reports)
 
     def _require_witness(self) -> None:
         if self.has_started_upload:
@@ -59,23 +57,20 @@ class RoundCharges:
             "budget_share": settings.budget_share,
             "period_ms": round(1000 * self._round_info.duration_seconds),
         }
-        charge = self._client.plan_charge(json.dumps(terms), list(passes.keys))
-        if charge is not None and read_release_plan(self._client) is None and not self._schedule.has_released:
-            self.hold_charges(ReleasePlan(self._version, self._schedule.window_seconds))
-        return charge
+        if self._is_differential:
+            self._client.hold_charges()
+        return self._client.plan_charge(json.dumps(terms), list(passes.keys))
 
-    def hold_charges(self, plan: ReleasePlan) -> None:
-        if self._is_differential and (
-            read_release_plan(self._client) is not None
-            or self._session.estimate_release_delay(self._round_info, plan.window_seconds) > MIN_RESTART_SECONDS
-        ):
-            hold_charges(self._client, plan, self._schedule.started_at + plan.window_seconds - time.monotonic())
+    def store_result(self, write: Callable[[], None]) -> None:
+        """Call `write` once the charges so far are durable."""
+        self._session.held_writes.append(write)
+        if not self._is_differential:
+            self._session.run_held_writes()
 
     @contextmanager
     def handle_failures(self, call_name: str, charge_failure: Callable[[], None]) -> Iterator[None]:
         """If noisy counts show that the passes failed, call `charge_failure` and raise their first exception."""
-        path = self._session.client.state_directory / "failed-passes.json"
-        entries = read_record(path, FAILURES_FORMAT_VERSION).get("entries", {})
+        path, entries = self._failures_path, self._failure_entries
         if (failure_count := entries.get(call_name, [0])[0]) >= MAX_FAILURE_COUNT and self._is_differential:
             raise InvalidInputError(
                 f"the passes of {call_name} have failed {failure_count} times, and each further failure would spend "
@@ -85,24 +80,29 @@ class RoundCharges:
             yield
         except FailedPassesError as failure:
             charge_failure()
-            write_record(path, FAILURES_FORMAT_VERSION, {"entries": entries | {call_name: [failure_count + 1, False]}})
+            entries[call_name] = [failure_count + 1, False]
+            self.store_result(lambda: write_record(path, FAILURES_FORMAT_VERSION, {"entries": entries}))
             raise failure.error from None
 
     def _wait_for_release(self) -> None:
-        self._schedule.wait_for_release(has_step=self.submission is not None, is_held=self.held_step is not None)
+        self._schedule.wait_for_release(has_step=self.submission is not None)
 
-    def send_reports(self) -> None:
-        """Wait for the release time of whatever the passes have computed, and send the metrics."""
+    def release_charges(self) -> None:
+        """Wait for the release time of whatever the passes have computed, and make their charges durable."""
         self._wait_for_release()
         self._client.release_charges()
+
+    def send_reports(self) -> None:
+        self.release_charges()
+        self._session.run_held_writes()
         if self.has_report:
             if json.loads(self._client.send_charged_reports())["status"] == Status.REFUSED:
-                LOGGER.warning("the metrics of version %d are refused: it is too old", self._version)
+                LOGGER.warning("the metrics are refused: their version is too old")
             self.has_report = False
 
     def send_last_reports(self) -> None:
         """Like `send_reports`, but close the client if the cluster does not answer within a round's duration."""
-        self._wait_for_release()
+        self.release_charges()
         has_timed_out = threading.Event()
 
         def cancel_request() -> None:
@@ -114,13 +114,11 @@ class RoundCharges:
             timer.start()
         try:
             self.send_reports()
-            if self.held_step is not None:
-                self._session.send_held_results()
         except Exception:
             if not has_timed_out.is_set():
                 raise
-            message = "the cluster did not answer in %.0f s; the next iterate_rounds sends the metrics of version %d"
-            LOGGER.warning(message, timer.interval, self._version)
+            message = "the cluster did not answer in %.0f s; the next iterate_rounds sends the metrics"
+            LOGGER.warning(message, timer.interval)
         finally:
             timer.cancel()
             if timer.is_alive():

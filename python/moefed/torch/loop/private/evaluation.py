@@ -61,10 +61,10 @@ def check_bounds(bounds: Bounds) -> dict[str, tuple[float, float]]:
 
 
 def evaluate_version(
-    site: Site, schedule: ReleaseSchedule, charges: RoundCharges, passes: PatientPasses, bounds: Bounds
+    site: Site, version: int, schedule: ReleaseSchedule, charges: RoundCharges, passes: PatientPasses, bounds: Bounds
 ) -> dict[str, float] | None:
-    bounds, version = check_bounds(bounds), schedule.version
-    inputs = EvaluationInputs(site, version, bounds, passes.keys)
+    bounds = check_bounds(bounds)
+    inputs = EvaluationInputs(site, charges, version, bounds, passes.keys)
     if (means := inputs.find_charged_means()) is None:
         inputs.check_metric_count()
     if schedule.release_at is None:
@@ -82,12 +82,11 @@ def evaluate_version(
             groups = measure_means(passes, charge, bounds)
         means = {name: mean for group in groups.values() for name, (mean, _) in group.items()}
         if means:
-            inputs.record_result(means)
             reports = [_build_report(version, patient_count, group) for patient_count, group in groups.items()]
             site._native_site.charge_report(charge, json.dumps(reports))
         else:
             site._native_site.charge_absence(charge)
-            inputs.record_result(means)
+        inputs.record_result(means)
     charges.has_report |= bool(means)
     if site.privacy_mode != "differential":
         charges.send_reports()
@@ -175,13 +174,16 @@ def _find_common_cost(charge: _native.Charge) -> int:
 class EvaluationInputs:
     """A keyed hash of the patients and bounds of an evaluation, in the site's state directory. It is never sent."""
 
-    def __init__(self, site: Site, version: int, bounds: Bounds, identifiers: Iterable[bytes]) -> None:
-        self._site, self._version, self._names = site, version, sorted(bounds)
+    def __init__(
+        self, site: Site, charges: RoundCharges, version: int, bounds: Bounds, identifiers: Iterable[bytes]
+    ) -> None:
+        self._site, self._charges, self._version, self._names = site, charges, version, sorted(bounds)
         self._path, self._key = site.state_directory / "evaluation-inputs.json", json.dumps(self._names)
         digest = hashlib.blake2b(repr((sorted(bounds.items()), sorted(identifiers))).encode(), digest_size=8).digest()
         self._hash = site._native_site.compute_keyed_hashes(digest).hex()
         fields = read_record(self._path, INPUTS_FORMAT_VERSION)
-        self._entries = fields["entries"] if fields.get("version") == version else {}
+        entries = fields["entries"] if fields.get("version") == version else {}
+        self._entries = charges.evaluation_entries.setdefault(version, entries)
         """By the metrics' names, the hash and the means that were reported."""
 
     def _list_charged_results(self) -> list[dict[str, float]]:
@@ -203,7 +205,7 @@ class EvaluationInputs:
             if any(other.keys() >= set(self._names) for _, other in self._entries.values()):
                 return None  # A report with these names would be a part of that evaluation.
             return next((means for means in results if sorted(means) == self._names), None)
-        # The result is recorded before its charge, which a crash may have prevented.
+        # An evaluation of another version may have replaced the charged reports.
         _, recorded = self._entries[self._key]
         items = (item for result in results for item in result.items())
         means = {name: mean for name, mean in items if math.isclose(mean, recorded.get(name, math.nan))}
@@ -214,4 +216,5 @@ class EvaluationInputs:
 
     def record_result(self, means: Mapping[str, float]) -> None:
         self._entries[self._key] = self._hash, dict(means)
-        write_record(self._path, INPUTS_FORMAT_VERSION, {"version": self._version, "entries": self._entries})
+        fields = {"version": self._version, "entries": self._entries}
+        self._charges.store_result(partial(write_record, self._path, INPUTS_FORMAT_VERSION, fields))

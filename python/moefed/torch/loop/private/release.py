@@ -1,14 +1,12 @@
 """Fixes the time at which a round's results are sent, so that the duration of the passes does not show.
 
 Invariants:
-- The experts, the encoding and the time of the upload are fixed before the pass whose results they carry.
+- The experts, the encoding and the time of the upload follow from public and noisy values alone.
 - In differential mode, no request depends on the passes, or on when they end, before the release time.
-- A round that is repeated after a restart has the same window and release time, whether or not its passes had ended.
 """
 
 import math
 import time
-from collections import Counter
 from contextlib import suppress
 from datetime import timedelta
 
@@ -18,17 +16,10 @@ from moefed.rounds import RoundInfo
 from moefed.torch.loop.deadline import MAX_QUERY_SECONDS
 from moefed.torch.loop.private.overrun import OverrunTracker, is_base_stale
 from moefed.torch.loop.private.session import PrivateSession
-from moefed.torch.loop.release_plan import read_release_plan
 from moefed.torch.loop.session import MIN_REMAINING_SHARE
-from moefed.torch.loop.upload_planner import UploadPlan
+from moefed.torch.loop.upload_planner import ReleasePlan, UploadPlan
 
-LOSSLESS_NOISE_FRACTION = 0.85
-MAX_PARAMETER_COUNT = 1 << 29
-"""The experts of one step. Each parameter takes 9 bytes of host memory, and 8 more on the gradient's device."""
 CLOSE_CHECK_SECONDS = 0.5
-MIN_UPLOAD_TIME_FACTOR = 1.05
-MIN_RESTART_SECONDS = 1
-"""No script restarts before a release time that is this close, and a write for that case could delay the upload."""
 
 
 class ReleaseSchedule:
@@ -36,11 +27,8 @@ class ReleaseSchedule:
 
     def __init__(self, session: PrivateSession, version: int, round_info: RoundInfo, window_seconds: float) -> None:
         self._session, self.version, self.round_info = session, version, round_info
-        is_repeated, session.repeated_version = session.repeated_version == version, None
-        self.repeated_plan = read_release_plan(session.client._native_site) if is_repeated else None
-        if is_repeated and self.repeated_plan is None:
-            session.send_held_results()  # The hold has expired.
         self.set_window(window_seconds)
+        self._priorities: dict[int, int] = {}
         self.release_at: float | None = None
         self.has_released = self.is_last_period = False
         self._overrun_tracker: OverrunTracker | None = None
@@ -58,9 +46,7 @@ class ReleaseSchedule:
                 window_seconds += latest.duration_seconds
                 self.spare_round_count -= 1
         self.started_at, self.window_seconds = time.monotonic(), window_seconds or self.round_info.duration_seconds
-        if self.repeated_plan is not None and self.repeated_plan.window_seconds > self.window_seconds:
-            self.started_at -= self.repeated_plan.window_seconds - self.window_seconds
-            self.window_seconds = self.repeated_plan.window_seconds
+        self._plan_release = self._session.planner.create_release_planner(self.round_info)
 
     def start_next_window(self) -> None:
         """Call it after a release, before the script continues, whose next call's time may depend on the patients."""
@@ -72,26 +58,22 @@ class ReleaseSchedule:
         if self.has_released:
             # A pass after `submit` has a window of its own, which leaves most of the next round.
             self.window_seconds, self.spare_round_count = self.round_info.duration_seconds / 3, 0
-        session, window_seconds, waiting_tokens = (
-            self._session,
-            self.window_seconds,
-            self._session.history.waiting_tokens,
-        )
-        priorities = Counter({expert: token_counts[expert] + waiting_tokens[expert] for expert in sorted(token_counts)})
-        max_count = max(1, MAX_PARAMETER_COUNT // max(group.word_count for group in session.client.layout.experts))
-        planner = session.planner
-        # A measured time of preparation would depend on the cohort, so the planner gets none.
-        planner.encoded_fractions["lossless"] = LOSSLESS_NOISE_FRACTION
-        plan = planner.plan_upload(dict(priorities.most_common(max_count)), self.round_info, window_seconds)
-        missing_round_count = self._count_missing_rounds(plan.link_seconds)
-        if can_finish := missing_round_count <= self.spare_round_count:
-            window_seconds += missing_round_count * self.round_info.duration_seconds
-        self.is_last_period = 0 < missing_round_count == self.spare_round_count
-        reserved_seconds = plan.limit_reserved_seconds(window_seconds)
-        self.release_at = self.started_at + window_seconds - reserved_seconds
-        if session.client.privacy_mode == "differential":
-            self._track_overrun(self.release_at - time.monotonic(), reserved_seconds, can_finish * plan.link_seconds)
-        return plan
+        waiting_tokens = self._session.history.waiting_tokens
+        self._priorities = {expert: count + waiting_tokens[expert] for expert, count in token_counts.items()}
+        return self.fix_release_time(0)
+
+    def _create_plan(self, priorities: dict[int, int], encoded_bytes: int) -> ReleasePlan:
+        window = {"window_seconds": self.window_seconds, "spare_round_count": self.spare_round_count}
+        return self._plan_release(priorities=priorities, encoded_bytes=encoded_bytes, **window)
+
+    def fix_release_time(self, encoded_bytes: int) -> UploadPlan:
+        """`encoded_bytes` is the size of the noisy step, or 0 before it. One above the estimate starts earlier."""
+        plan = self._create_plan(self._priorities, encoded_bytes)
+        self.release_at, self.is_last_period = self.started_at + plan.release_seconds, plan.is_last_period
+        if self._session.client.privacy_mode == "differential":
+            link_seconds = plan.can_finish * plan.upload.link_seconds
+            self._track_overrun(self.release_at - time.monotonic(), plan.upload.reserved_seconds, link_seconds)
+        return plan.upload
 
     def _track_overrun(self, delay_seconds: float, reserved_seconds: float, link_seconds: float) -> None:
         if self.has_released:
@@ -116,15 +98,9 @@ class ReleaseSchedule:
         if not self._session.has_private_upload_expired():
             return False
         expert = min(experts, key=lambda it: self._session.client.layout.experts[it].word_count)
-        plan = self._session.planner.plan_upload({expert: 1}, self.round_info, self.window_seconds)
-        return self._count_missing_rounds(plan.link_seconds) > self.spare_round_count
+        return not self._create_plan({expert: 1}, 0).can_finish
 
-    def _count_missing_rounds(self, link_seconds: float) -> int:
-        """Return the number of rounds by which an upload that began with the window would exceed it."""
-        missing_seconds = MIN_UPLOAD_TIME_FACTOR * link_seconds - self.window_seconds
-        return max(0, math.ceil(missing_seconds / self.round_info.duration_seconds))
-
-    def wait_for_release(self, *, has_step: bool, is_held: bool) -> None:
+    def wait_for_release(self, *, has_step: bool) -> None:
         if (tracker := self._overrun_tracker) is None:
             return
         if self.release_at is None:
@@ -133,8 +109,7 @@ class ReleaseSchedule:
         period_seconds = self.window_seconds if self.has_released else self.round_info.duration_seconds
         overrun_seconds = time.monotonic() - self.release_at
         # In a later period, the upload of such a charged step would expire.
-        is_last_period = self.is_last_period or (is_held and self.spare_round_count <= 0)
-        must_start = is_last_period and has_step
+        must_start = self.is_last_period and has_step
         if overrun_seconds > 0:
             LOGGER.warning(
                 "the patients' passes ended %.1f s after the time of the upload, which %s. "

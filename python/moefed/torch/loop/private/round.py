@@ -50,9 +50,16 @@ class PrivateRound:
         """The experts that the operator has reserved for this site. Its training is routed to them."""
         self._skip_cause: str | None = None
         self._extend_working_set(self.reserved_experts)
+        session.check_whole_version(round_info)
+        session.start_background_download(round_info, self._get_available_seconds())
         self._schedule = ReleaseSchedule(session, snapshot.version, round_info, self._get_available_seconds())
         self.charges = RoundCharges(session, self._schedule)
         self._step = PrivateStep(session, self._schedule, self.charges)
+
+    @property
+    def evaluation_version(self) -> int:
+        """That of `evaluate_patients`: the site's newest whole version at the round's start, or at its upload."""
+        return (self._session.whole_snapshot or self.snapshot).version
 
     def _get_available_seconds(self) -> float:
         return min(self._deadline.get_remaining_seconds(), self._deadline.round_info.duration_seconds)
@@ -99,6 +106,7 @@ class PrivateRound:
             raise InvalidInputError("train_patients takes one step in a round; pass all patients in one call")
         passes = self._create_passes(patients, "compute_loss", compute_loss, self._round_info.duration_seconds)
         self._state = RoundState.STEPPED
+        self._session.load_weights(self.snapshot, self._session.working_set)
         self._step.take_step(passes, self._skip_cause)
 
     def evaluate_patients(
@@ -107,7 +115,7 @@ class PrivateRound:
         compute_metrics: Callable[[Any, Any], Mapping[str, SupportsFloat]],
         bounds: Bounds,
     ) -> dict[str, float] | None:
-        """Report and return the noisy means of `base_version`, charged to `patients`. Between campaigns, return None.
+        """Report and return the noisy means of `evaluation_version`, charged to `patients`, or None between campaigns.
 
         Args:
             patients: As in `train_patients`, and best held out from it, because the budget is each patient's.
@@ -115,16 +123,18 @@ class PrivateRound:
                 name in `bounds`, and is importable.
             bounds: The lowest and the highest value of each metric. Values are clamped, and the noise grows with it.
         """
-        self.load_experts()
-        if self._skip_cause is not None:
+        self._check_is_current()
+        if (session := self._session).whole_snapshot is None:
+            self.load_experts()
+        if self._skip_cause is not None or (snapshot := session.whole_snapshot) is None:
             return None
         passes = self._create_passes(patients, "compute_metrics", compute_metrics, self._round_info.duration_seconds)
         self._state = RoundState.EVALUATED if self._state is RoundState.OPEN else self._state
-        return evaluate_version(self._session.client, self._schedule, self.charges, passes, bounds)
+        session.load_weights(snapshot)
+        return evaluate_version(session.client, snapshot.version, self._schedule, self.charges, passes, bounds)
 
     def get_selection(self) -> Selection:
         """Return what the step sends, by its noisy token counts."""
-        self._step.resume_held_step()
         if self._step.selection is None:
             raise InvalidInputError(f"the round on version {self.base_version} has no step; call train_patients first")
         return self._step.selection
@@ -136,7 +146,10 @@ class PrivateRound:
     def submit(self) -> RoundReceipt:
         """Wait for the release time, upload the step, and return the receipt. A second call returns the same one."""
         is_first_call = self._state is not RoundState.SUBMITTED
-        receipt = self.submit_in_background().wait()
+        upload = self.submit_in_background()
+        if is_first_call:
+            self._session.load_background_download(self.snapshot)
+        receipt = upload.wait()
         if is_first_call:
             self._schedule.start_next_window()
         if self._session.snapshot is self.snapshot:
@@ -156,13 +169,14 @@ class PrivateRound:
             self._limits = AppliedLimits(self._session.client, self.base_version, tokens, max_abs_delta)
             self.upload = self._step.start_upload(self._limits.create_skipped_receipt)
             self._state = RoundState.SUBMITTED
+            self.charges.send_reports()
+            self._schedule.start_next_window()
         return self.upload
 
     def _finish(self) -> None:
         """What is charged is sent, at its fixed time, even without a call of `submit`."""
-        self._step.resume_held_step()
         if self._step.selection is not None and self.upload is None:
-            self._step.start_upload()
+            self.upload = self._step.start_upload()
         self.charges.send_reports()
         if self.upload is None:
             self._session.record_upload(None, self.base_version)

@@ -1,19 +1,16 @@
-"""Writes versions to the worker, and repeats a round whose charges a restart has left unsent."""
+"""Writes versions to the worker, and keeps what must not be stored before the release of a round's charges."""
 
-import math
 from collections.abc import Callable, Collection, Iterable
 from functools import partial
-from typing import Any, Literal
+from typing import Literal
 
 from moefed._arguments import WeightsFormat
-from moefed.receipts import Receipt
-from moefed.rounds import RoundInfo
+from moefed.rounds import ExpertMask, RoundInfo
 from moefed.site import Site
 from moefed.snapshot import Snapshot
 from moefed.torch.loop.private.update import UpdateRule
 from moefed.torch.loop.private.worker import GroupSource, Weights, Worker
-from moefed.torch.loop.release_plan import ReleasePlan, read_release_plan
-from moefed.torch.loop.session import MIN_REMAINING_SHARE, ClusterSession
+from moefed.torch.loop.session import ClusterSession
 from moefed.torch.loop.upload_planner import UploadPlanner
 
 
@@ -28,81 +25,59 @@ class PrivateSession(ClusterSession):
     ) -> None:
         super().__init__(client, planner, working_set, weights_format)
         self.worker, self.update_rule = worker, UpdateRule(client.layout)
-        self.repeated_version: int | None = None
-        """The base of an interrupted round, until its repetition takes over the held charges."""
+        self.whole_snapshot: Snapshot | None = None
+        """What an evaluation uses. It changes only at times that no patient affects."""
+        self.held_writes: list[Callable[[], None]] = []
+        """They store results of held charges, so they follow the release."""
+        self._evaluation_mask = ExpertMask()
+        client._native_site.keep_whole_version()
 
-    def resume_submissions(self, last_version: float = math.inf) -> list[Receipt]:
-        """Held charges stay unsent if their round can be repeated, since they would show that its passes had ended."""
-        plan, self.repeated_version = read_release_plan(self.client._native_site), None
-        receipts = self._resume_released_submissions()
-        if plan is not None and self._can_repeat_round(plan, last_version):
-            self.repeated_version = plan.version
-        elif plan is not None:
-            self.client._native_site.release_charges()
-            receipts += self._resume_released_submissions()
-        return receipts
-
-    def _can_repeat_round(self, plan: ReleasePlan, last_version: float) -> bool:
-        """The script may need all of the window's elapsed time again, and that must end before the release time."""
-        round_info, version = self.client.get_round(), plan.version
-        remaining_seconds = round_info.get_remaining_seconds(version + 1)
-        elapsed_seconds = max(0.0, plan.window_seconds - remaining_seconds)
-        return (
-            round_info.version == version < last_version
-            and round_info.final_version is None
-            and remaining_seconds >= MIN_REMAINING_SHARE * round_info.duration_seconds
-            and 2 * elapsed_seconds <= self.estimate_release_delay(round_info, plan.window_seconds)
-            and self._select_min_version(last_version) <= version
-        )
-
-    def estimate_release_delay(self, round_info: RoundInfo, window_seconds: float) -> float:
-        """Return the seconds from a window's start to the release of the largest upload, which no patient affects."""
-        plan = self.planner.plan_upload(dict.fromkeys(self._all_experts, 1), round_info, window_seconds)
-        return window_seconds - plan.limit_reserved_seconds(window_seconds)
-
-    def send_held_results(self) -> None:
-        """Send the charged step and metrics of an interrupted round that is not repeated."""
-        self.repeated_version = None
-        self.client._native_site.release_charges()
-        self.finish_upload()
-        self._resume_released_submissions()
-
-    def load_next_version(self, last_version: float) -> Snapshot:
-        snapshot = super().load_next_version(last_version)
-        if self.repeated_version is not None and (
-            snapshot.version != self.repeated_version or read_release_plan(self.client._native_site) is None
-        ):
-            self.send_held_results()  # The round has ended during the download.
-            return self.load_next_version(last_version)
-        return snapshot
-
-    def load_round(self) -> bool:
-        if not (has_round := super().load_round()) and self.repeated_version is not None:
-            self.send_held_results()
-        return has_round
-
-    def _skip_ending_round(self, snapshot: Snapshot, last_version: float) -> tuple[Snapshot, RoundInfo]:
-        if snapshot.version == self.repeated_version:
-            return snapshot, self.client.get_round()
-        return super()._skip_ending_round(snapshot, last_version)
+    def run_held_writes(self) -> None:
+        while self.held_writes:
+            self.held_writes.pop(0)()
 
     def _observe_revert(self) -> None:
         """The momentum's series already includes the last revert."""
 
     def _write_model(self, snapshot: Snapshot, working_set: Collection[int], *, is_round: bool) -> None:
-        self.worker.load_weights(self._describe_weights(snapshot, working_set))
+        """The worker gets the whole version, which it usually holds already. A step then replaces the working set."""
+        self.whole_snapshot = snapshot if len(working_set) == len(self._all_experts) else snapshot._open_whole_version()
+        self.load_weights(self.whole_snapshot or snapshot, self._all_experts if self.whole_snapshot else working_set)
 
-    def _describe_weights(self, snapshot: Snapshot, working_set: Collection[int]) -> Weights:
-        readers: dict[int | None, Callable[[Any], object]] = {None: snapshot.read_gate}
-        for expert in self._all_experts:
-            readers[expert] = partial(
-                snapshot.read_expert if expert in working_set else snapshot.read_cached_expert, expert
+    def check_whole_version(self, round_info: RoundInfo) -> None:
+        """Forget an earlier version that a revert has undone, or whose routers had another mask."""
+        mask, previous_mask = round_info.routing.evaluation_mask, self._evaluation_mask
+        if (whole := self.whole_snapshot) is not None and whole is not self.snapshot:
+            self.whole_snapshot = (
+                whole if whole.version >= round_info.republished_version and mask == previous_mask else None
             )
-        tags = {key: (snapshot, key is None or key in working_set) for key in readers}
-        return Weights(snapshot.read_frozen, {key: GroupSource(tags[key], read) for key, read in readers.items()})
+        self._evaluation_mask = mask
+
+    def load_weights(self, snapshot: Snapshot, working_set: Collection[int] | None = None) -> None:
+        """The worker reads only the groups that differ from those that it holds. `working_set` defaults to all."""
+        layout, identify_stripes = self.client.layout, self.client._native_site.identify_stripes
+        sources: dict[int | None, GroupSource] = {
+            None: GroupSource(
+                identify_stripes(snapshot.version, list(layout.gate.stripes)) or object(), snapshot.read_gate
+            )
+        }
+        for expert, group in enumerate(layout.experts):
+            is_current = working_set is None or expert in working_set
+            tag = identify_stripes(snapshot.version if is_current else None, list(group.stripes)) or object()
+            sources[expert] = GroupSource(
+                tag, partial(snapshot.read_expert if is_current else snapshot.read_cached_expert, expert)
+            )
+        self.worker.load_weights(Weights(snapshot.read_frozen, sources))
 
     def extend_working_set(self, snapshot: Snapshot, experts: list[int]) -> None:
         snapshot.fetch_experts(experts)
-        working_set = self.working_set.union(experts)
-        self.worker.load_weights(self._describe_weights(snapshot, working_set))
-        self.working_set = working_set
+        self.working_set = self.working_set.union(experts)
+        if not self.list_new_experts(None):
+            self.whole_snapshot = snapshot
+            self.load_weights(snapshot)
+
+    def load_background_download(self, snapshot: Snapshot) -> None:
+        """Call it during the upload, when the worker is idle, so that the next round need not wait for the load."""
+        experts = self.list_new_experts(None)
+        if experts and self.client._native_site.get_whole_version() == snapshot.version:
+            self.extend_working_set(snapshot, experts)

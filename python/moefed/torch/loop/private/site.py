@@ -31,7 +31,6 @@ from moefed.torch.loop.private.round import PrivateRound
 from moefed.torch.loop.private.session import PrivateSession
 from moefed.torch.loop.private.worker import Worker, encode_function
 from moefed.torch.loop.private.worker_model import ModelSettings, RoutingSettings, WorkerModel
-from moefed.torch.loop.release_plan import read_release_plan
 from moefed.torch.loop.reservations import ReservedRouting
 from moefed.torch.loop.site import Site, check_site_options, open_client
 from moefed.torch.loop.upload_planner import UploadPlanner, UploadPolicy
@@ -76,7 +75,7 @@ class PrivateSite(Site):
             self.client: moefed.Site = cleanup.enter_context(
                 open_client(config_path, timeout_seconds, weights_format, max_uplink_mbps, max_downlink_mbps)
             )
-            planner = UploadPlanner(self.client, policy or UploadPolicy())
+            planner = UploadPlanner(self.client, policy or UploadPolicy(), is_private=True)
             self._worker = Worker(ModelSettings(create_model, self.client.layout, description, routing == "manual"))
             cleanup.callback(self._worker.stop)
             self._session = PrivateSession(self.client, self._worker, planner, working_set, weights_format)
@@ -89,7 +88,7 @@ class PrivateSite(Site):
         return self._worker.call(WorkerModel.get_description)
 
     def close(self) -> None:
-        """Unless an error or a signal ends the script, first send the charged metrics, at their release time."""
+        """Unless an error or a signal ends the script, first send the metrics, at their release time."""
         self._close(None if sys.exception() is self._outer_exception else sys.exception())
 
     def _close(self, exception: BaseException | None) -> None:
@@ -97,27 +96,40 @@ class PrivateSite(Site):
         if os.getpid() != self._process_id:
             return
         with self._cleanup:
-            if last_round is None or not (last_round.charges.has_report or last_round.charges.held_step is not None):
+            has_report = last_round is not None and last_round.charges.has_report
+            # The time of a signal would show how far the passes had got, so it discards their results, like a kill.
+            if exception is not None and _is_interruption(exception):
+                if has_report or self._session.held_writes:
+                    LOGGER.warning("a signal ends the round; its results are discarded unless their upload has begun")
                 return
-            if _is_normal_exit(exception):
-                last_round.charges.send_last_reports()
-            elif last_round.charges.has_report:
+            if last_round is not None and has_report and _is_normal_exit(exception):
+                return last_round.charges.send_last_reports()
+            # The exit may follow from a noisy result, so that is charged.
+            self.client._native_site.release_charges()
+            self._session.run_held_writes()
+            if has_report:
                 message = "the last metrics are charged but not sent, because of %s; the next iterate_rounds sends them"
                 LOGGER.warning(message, type(exception).__name__)
 
     def iterate_rounds(self, round_count: int | None = None) -> Iterator[PrivateRound]:
         session = self._session
-        self.resumed_receipts += session.start_loop(round_count)
+        self._finish_last_round()
+        self.resumed_receipts += session.resume_submissions()
         for _ in itertools.count() if round_count is None else range(round_count):
             if not session.load_round():
                 self._follow_reservations(self.client.get_round())
                 break
-            self._last_round = private_round = PrivateRound(session, self._get_snapshot(), self._create_passes)
+            assert session.snapshot is not None
+            self._last_round = private_round = PrivateRound(session, session.snapshot, self._create_passes)
             self._follow_reservations(private_round._round_info)
             yield private_round
-            private_round._finish()
-            self._last_round = None
+            self._finish_last_round()
         session.finish_loop()
+
+    def _finish_last_round(self) -> None:
+        if self._last_round is not None:
+            self._last_round._finish()
+            self._last_round = None
 
     def _create_passes(
         self, patients: Mapping[Any, Any], name: str, callback: object, round_seconds: float
@@ -154,20 +166,21 @@ class PrivateSite(Site):
         self._follow_reservations(self.client.get_round())
         return version
 
-    def _get_snapshot(self, *, is_whole: bool = False) -> Snapshot:
-        if self._session.snapshot is None or (is_whole and self._session.list_new_experts(None)):
+    def _get_whole_snapshot(self) -> Snapshot:
+        if self._session.snapshot is None or self._session.whole_snapshot is None:
             raise InvalidInputError("the site holds no whole version; call load_latest, or load_experts in a round")
-        return self._session.snapshot
+        return self._session.whole_snapshot
 
     def copy_weights(self, model: Module) -> int:
-        """Write the version that the site holds into `model`, a module of the caller's, and return that version.
+        """Write the newest whole version that the site holds into `model`, the caller's, and return that version.
 
         Hooks on its routers mask the experts that the site's export masks.
         """
-        snapshot, binding = self._get_snapshot(is_whole=True), ModelBinding(model, self.client.layout)
+        snapshot, binding = self._get_whole_snapshot(), ModelBinding(model, self.client.layout)
         binding.tensors.reset_adapters()
         binding.load_arrays(snapshot.read_frozen())
-        binding.load_groups(arrays for _, arrays in self._session.read_groups(snapshot, self._session.working_set))
+        experts = range(len(self.client.layout.experts))
+        binding.load_groups(arrays for _, arrays in self._session.read_groups(snapshot, experts))
         mask = self._routing.instructions.evaluation_mask
         if mask.masked_experts and model not in self._masked_copies:
             LOGGER.warning(
@@ -189,35 +202,35 @@ class PrivateSite(Site):
         bounds: Bounds,
     ) -> dict[str, float] | None:
         """Like `PrivateRound.evaluate_patients`, for the version of `load_latest`. It returns once they are sent."""
-        version = self._get_snapshot(is_whole=True).version
+        version = (snapshot := self._get_whole_snapshot()).version
         self._send_earlier_results(version)
         self._follow_reservations(round_info := self.client.get_round())
         schedule = ReleaseSchedule(self._session, version, round_info, round_info.duration_seconds / 2)
         charges = RoundCharges(self._session, schedule)
         passes = self._create_passes(patients, "compute_metrics", compute_metrics, round_info.duration_seconds)
-        means = evaluate_version(self.client, schedule, charges, passes, bounds)
+        self._session.load_weights(snapshot)
+        means = evaluate_version(self.client, version, schedule, charges, passes, bounds)
         charges.send_reports()
         return means
 
     def _send_earlier_results(self, version: int) -> None:
-        """A charge for `version` replaces the hold and the charged reports of any other version."""
-        if self.client.privacy_mode != "differential":
-            return
-        native_site, last_round = self.client._native_site, self._last_round
-        reported_versions = {report["version"] for report in json.loads(native_site.list_charged_reports())}
-        if last_round is not None and last_round.base_version != version and last_round.charges.has_report:
-            last_round.charges.send_reports()
-        elif (plan := read_release_plan(native_site)) is not None and plan.version != version:
-            self._session.send_held_results()
-        elif plan is None and reported_versions - {version}:
+        """A charge for `version` replaces the charged reports of any other version."""
+        reports = json.loads(self.client._native_site.list_charged_reports())
+        if any(report["version"] != version for report in reports):
+            if self._last_round is not None:
+                self._last_round.charges.send_reports()
             self._session.resume_reports()
 
 
 def _is_normal_exit(exception: BaseException | None) -> bool:
-    if isinstance(exception, SystemExit) and exception.code in (None, 0):
-        frames = (frame for frame, _ in traceback.walk_tb(exception.__traceback__))
-        return not (any(map(_is_signal_handler, frames)) or isinstance(exception.__context__, KeyboardInterrupt))
-    return exception is None or isinstance(exception, GeneratorExit)
+    is_success = isinstance(exception, SystemExit) and exception.code in (None, 0)
+    return is_success or exception is None or isinstance(exception, GeneratorExit)
+
+
+def _is_interruption(exception: BaseException) -> bool:
+    frames = (frame for frame, _ in traceback.walk_tb(exception.__traceback__))
+    causes = exception, exception.__context__
+    return any(isinstance(it, KeyboardInterrupt) for it in causes) or any(map(_is_signal_handler, frames))
 
 
 def _is_signal_handler(frame: FrameType) -> bool:

@@ -1,7 +1,6 @@
 """The private step of one round: its census, its gradient, and the submission that they become."""
 
 import functools
-import time
 from typing import Any
 
 import numpy as np
@@ -18,11 +17,10 @@ from moefed.torch.loop.private.estimates import NoisySum, SiteEstimates
 from moefed.torch.loop.private.measurements import VectorLayout, convert_to_parts, describe_vector
 from moefed.torch.loop.private.momentum import Momentum, read_momentum, write_momentum
 from moefed.torch.loop.private.passes import FailedPassesError, PatientPasses
-from moefed.torch.loop.private.release import MIN_RESTART_SECONDS, ReleaseSchedule
+from moefed.torch.loop.private.release import ReleaseSchedule
 from moefed.torch.loop.private.scaling import Scaling
 from moefed.torch.loop.private.session import PrivateSession
 from moefed.torch.loop.private.update import StepLimit, StepSettings, UpdateRule, list_router_experts
-from moefed.torch.loop.release_plan import ReleasePlan
 from moefed.torch.loop.upload_planner import Selection
 from moefed.upload import InvalidInputHandler, Upload
 
@@ -42,15 +40,12 @@ class PrivateStep:
         self.selection: Selection | None = None
         """Set once the step is charged or skipped."""
         self.explanation: str | None = None
-        self._has_unsaved_momentum = False
         self._fit_report: dict[str, Any] | None = None
         """Set once it is charged with the step."""
 
     def take_step(self, passes: PatientPasses, skip_cause: str | None) -> None:
         if self._session.planner.policy.privacy is not None:
             raise InvalidInputError("UploadPolicy.privacy does not apply to train_patients, which has its own noise")
-        if self._charges.held_step is not None:
-            return self.resume_held_step()
         if skip_cause is None and (
             self._schedule.spare_round_count < 0 or self._version < self._round_info.republished_version
         ):
@@ -97,16 +92,6 @@ class PrivateStep:
 
         with self._charges.handle_failures("train_patients", charge_failure):
             self._compute_step(charge, census, passes, settings)
-
-    def resume_held_step(self) -> None:
-        """Make the step that was charged before a restart this round's, if there is one."""
-        if (
-            self._charges.held_step is not None
-            and self.selection is None
-            and (held_plan := self._schedule.repeated_plan) is not None
-        ):
-            plan, self._charges.submission = self._plan_upload(dict(held_plan.planned_counts)), self._charges.held_step
-            self.selection = self._build_selection(plan, dict(held_plan.token_counts), held_plan.sent_experts)
 
     def _compute_step(
         self, charge: _native.Charge, census: Census, passes: PatientPasses, settings: StepSettings
@@ -207,7 +192,7 @@ class PrivateStep:
 
     def _plan_upload(self, token_counts: dict[int, int]) -> Selection:
         """Choose the experts, and fix the release time."""
-        experts, self._planned_counts = token_counts.keys() & self._list_sendable_experts(), [*token_counts.items()]
+        experts = token_counts.keys() & self._list_sendable_experts()
         plan = self._schedule.plan_release({expert: token_counts[expert] for expert in experts})
         tokens, self._encoding = {expert: token_counts[expert] for expert in plan.experts}, plan.encoding
         return Selection(tokens, {}, {}, {}, {}, plan.delta_bytes, plan.link_seconds, 0)
@@ -253,18 +238,16 @@ class PrivateStep:
         selection = self._build_selection(plan, counts, list(rates))
         submission_input = InputArgument(self._version, tensors, selection.tokens, self._encoding, None)
         charge.store_estimates(estimates.encode_json())
-        self._charges.hold_charges(
-            ReleasePlan(self._version, self._schedule.window_seconds, self._planned_counts, [*counts.items()], [*rates])
-        )
         self._charges.submission = self._client.prepare_private_step(
             submission_input, charge, deviation, rule.deviation, census.encode_statistics()
         )
         self.selection = selection
-        remaining_seconds = (self._schedule.release_at or 0) - time.monotonic()
-        self._has_unsaved_momentum = self._schedule.is_last_period and remaining_seconds < MIN_RESTART_SECONDS
-        if not self._has_unsaved_momentum:
-            write_momentum(session.client.state_directory, rule.momentum)
-        session.history.record_round(counts, session.working_set, {*rates, *self._round_info.excluded_experts})
+        self._schedule.fix_release_time(self._charges.submission.encoded_bytes)
+        served_experts = {*rates, *self._round_info.excluded_experts}
+        self._charges.store_result(
+            functools.partial(session.history.record_round, counts, session.working_set, served_experts)
+        )
+        self._charges.store_result(functools.partial(write_momentum, session.client.state_directory, rule.momentum))
 
     def _build_selection(self, plan: Selection, counts: dict[int, int], sent_experts: list[int]) -> Selection:
         tokens = {expert: min(counts[expert], self._round_info.max_token_count) for expert in sent_experts}
@@ -274,7 +257,7 @@ class PrivateStep:
         return Selection(tokens, {}, omitted, outside, {}, plan.delta_bytes, plan.link_seconds, outside_share)
 
     def _skip_step(self, explanation: str, charge: _native.Charge | None) -> None:
-        if (charge is not None or self._schedule.repeated_plan is not None) and self._schedule.release_at is None:
+        if charge is not None and self._schedule.release_at is None:
             self._plan_upload({})
         self._client.skip_private_step(self._version, explanation, charge)
         self.selection, self.explanation = Selection({}, {}, {}, {}, {}, 0, 0.0, 0.0), explanation
@@ -282,20 +265,17 @@ class PrivateStep:
 
     def start_upload(self, handler: InvalidInputHandler | None = None) -> Upload:
         session, version = self._session, self._version
-        self._charges.send_reports()
+        self._charges.release_charges()
         session.finish_upload()
         if self._charges.submission is None:
             upload = Upload(Receipt(Status.WITHHELD, "", session.client.name, version, None, None, None), 0, {})
         else:
             start_task = functools.partial(self._client.start_upload, self._charges.submission)
             upload = Upload(start_task, self._charges.submission.encoded_bytes, {}, handle_invalid_input=handler)
-            self._charges.held_step, self._charges.has_started_upload = None, True
+            self._charges.has_started_upload = True
         if self._fit_report is not None:
             session.client._start_fit_report(self._fit_report, None)
         session.record_upload(upload if self._charges.submission else None, version)
-        if self._has_unsaved_momentum:
-            write_momentum(session.client.state_directory, session.update_rule.momentum)
-        self._schedule.start_next_window()
         return upload
 
 
