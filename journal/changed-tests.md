@@ -154,3 +154,13 @@ See [private-round.md](private-round.md). A kill before that time now discards t
 | `test_exit_after_evaluation.py[signal]` | Expects the warning that the results are discarded, and no charge |
 | `test_close_waits_for_a_site_whose_witness_...` | No longer expected to fail (XB10) |
 | `client`: `prefetch_leaves_the_synced_version_...` | Deleted with `Site::prefetch`, which nothing called. `background_download.rs` tests its successor |
+
+## Changed for boot records and pipelining
+
+| Test | Change | Rule |
+|---|---|---|
+| `consensus`: `a_resume_succeeds_only_if_...`, `a_rolling_restart_...`, `a_follower_restarts_beside_...`; `cli`: `operator_resumes_on_a_majority_...`; system: `test_reduction_of_voters_...`, `test_ledger_resumes_after_power_loss_...` | The restart is now a reboot, with the same assertions. The first and the fourth expect a wait; the others would no longer have needed the fence or the poll | A process restart resumes on its boot record |
+| `consensus`: `a_rolled_back_voter_does_not_help_...` | 15 s pass before the partition heals, and the leader reboots | The partition only delays messages. The pipelined appends arrived at the heal, so the lagging node had every entry and rightly won |
+| `consensus`: `concurrent_read_barriers_share_requests` | Counts `ballot` requests, and 100 barriers may share one query instead of exactly two | Barriers ask the voters directly |
+| `recovery_model`: `is_minority` | Half of an even number of voters may be damaged, which is stricter | There can be four voters |
+| System: the expected failures V14, QA2 and PA3 | With a process restart all three must pass. V14 and QA2 also run with a reboot, as expected failures | |

@@ -6,4 +6,5 @@
 - Cause: `choose_voters` in `crates/ledger/src/nodes.rs` takes three voters for these zones. With one of three missing, one restart leaves no majority that kept running.
 - Script: `tests/known_bugs/nodes/three_voters_stop_after_loss_and_restart.py`
 
-**Open.** The cause is that of V14. TA1's fix stays, because this bug needs two faults and `cluster resume` ends it.
+**Fixed** for a restart of the process by the [boot record](../boot-records.md), and for a reboot by the replacement of the dead voter after 4 s.
+A reboot within those seconds is V14.

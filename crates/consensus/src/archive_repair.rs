@@ -16,10 +16,10 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::config::PAGE_BYTES;
-use crate::forwarding::Forwarder;
 use crate::local_raft::LocalRaft;
 use crate::methods::READ_ARCHIVE;
 use crate::raft_types::has_quorum;
+use crate::read_barrier::BarrierReader;
 use crate::storage::RecordHash;
 use crate::{ConsensusError, StateMachine};
 
@@ -54,12 +54,12 @@ impl Fetch {
 
 pub(crate) struct ArchiveRepairer<M: StateMachine> {
     local: Arc<LocalRaft<M>>,
-    forwarder: Arc<Forwarder<M>>,
+    barrier_reader: Arc<BarrierReader<M>>,
 }
 
 impl<M: StateMachine> ArchiveRepairer<M> {
-    pub fn new(local: &Arc<LocalRaft<M>>, forwarder: Arc<Forwarder<M>>) -> Arc<Self> {
-        let repairer = Arc::new(Self { local: local.clone(), forwarder });
+    pub fn new(local: &Arc<LocalRaft<M>>, barrier_reader: Arc<BarrierReader<M>>) -> Arc<Self> {
+        let repairer = Arc::new(Self { local: local.clone(), barrier_reader });
         local.register_handler(READ_ARCHIVE, &repairer, async |repairer, hashes, _| {
             Ok(repairer.read_archive_page(hashes).await)
         });
@@ -190,7 +190,7 @@ impl<M: StateMachine> ArchiveRepairer<M> {
             let lost_hashes: BTreeSet<_> = absent_hashes.into_iter().filter(may_be_lost).collect();
             // A state that lags may list a record that the peers have deleted, or lack a member.
             if !lost_hashes.is_empty()
-                && self.forwarder.wait_for_read_barrier().await.is_ok()
+                && self.barrier_reader.wait_for_read_barrier().await.is_ok()
                 && self.is_conclusive(&fetch)
             {
                 for (key, hash) in self.local.storage.state.find_archive_keys(&lost_hashes) {

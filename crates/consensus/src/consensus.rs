@@ -1,24 +1,29 @@
 //! The public handle of one node.
 
 use std::collections::BTreeSet;
+use std::future::ready;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
-use futures::FutureExt;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use moefed_platform::FileSystem;
 use moefed_platform::process::spawn_essential;
 use moefed_rpc::Rpc;
 use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
+use tokio::time::timeout;
 
 use crate::archive_repair::ArchiveRepairer;
 use crate::creation::ClusterCreator;
 use crate::election::ElectionTimer;
 use crate::forwarding::{Forwarder, encode_command};
+use crate::leader_probe::probe_silent_leaders;
 use crate::local_raft::LocalRaft;
 use crate::membership::{MAX_LAG_ENTRY_COUNT, MembershipDriver};
+use crate::read_barrier::BarrierReader;
 use crate::receiver::RaftReceiver;
 use crate::recovery::Recovery;
 use crate::storage::RecordHash;
@@ -68,6 +73,7 @@ pub struct Consensus<M: StateMachine> {
     local: Arc<LocalRaft<M>>,
     recovery: Arc<Recovery<M>>,
     forwarder: Arc<Forwarder<M>>,
+    barrier_reader: Arc<BarrierReader<M>>,
     membership: Arc<MembershipDriver<M>>,
     archive_repairer: Arc<ArchiveRepairer<M>>,
     creator: Arc<ClusterCreator<M>>,
@@ -88,16 +94,18 @@ impl<M: StateMachine> Consensus<M> {
         let (local, stored_log) = LocalRaft::open(config, file_system, rpc, startup_rpc).await?;
         let recovery = Recovery::new(&local, stored_log);
         let forwarder = Forwarder::new(&local, recovery.clone());
+        let barrier_reader = BarrierReader::new(&local, forwarder.clone());
         let membership = MembershipDriver { local: local.clone(), recovery: recovery.clone() };
         let consensus = Self {
             membership: Arc::new(membership),
-            archive_repairer: ArchiveRepairer::new(&local, forwarder.clone()),
-            creator: ClusterCreator::new(&local, recovery.clone(), forwarder.clone()),
+            archive_repairer: ArchiveRepairer::new(&local, barrier_reader.clone()),
+            creator: ClusterCreator::new(&local, recovery.clone(), forwarder.clone(), barrier_reader.clone()),
             _receiver: RaftReceiver::new(&local, recovery.clone()),
             has_caught_up: Arc::default(),
             local,
             recovery,
             forwarder,
+            barrier_reader,
         };
         spawn_essential(consensus.clone().run_tasks());
         Ok(consensus)
@@ -108,6 +116,7 @@ impl<M: StateMachine> Consensus<M> {
         let raft = self.local.start_raft().await;
         futures::future::join_all([
             ElectionTimer::new(&self.local, &self.recovery).monitor_leadership(raft).boxed(),
+            probe_silent_leaders(&self.local, raft).boxed(),
             self.catch_up().boxed(),
             self.membership.converge_membership(raft).boxed(),
             self.local.compact_log(raft).boxed(),
@@ -153,7 +162,7 @@ impl<M: StateMachine> Consensus<M> {
 
     /// Returns, within the request timeout, once this node has applied every entry committed before the call.
     pub async fn wait_for_read_barrier(&self) -> Result<u64, ConsensusError> {
-        self.forwarder.wait_for_read_barrier().await
+        self.barrier_reader.wait_for_read_barrier().await
     }
 
     /// Calls `reader` with the local state and its log index. Without a read barrier the state can be of any age:
@@ -178,7 +187,7 @@ impl<M: StateMachine> Consensus<M> {
 
     /// Waits without a timeout.
     pub async fn wait_for_applied(&self, index: u64) {
-        self.forwarder.wait_for_applied(index).await
+        self.local.wait_for_applied(index).await
     }
 
     /// Returns the latest value that an applied entry archived under `key`. A corrupt copy is fetched from a peer.
@@ -229,6 +238,26 @@ impl<M: StateMachine> Consensus<M> {
             // `monitor_leadership` handles a stopped Raft.
             let _ = raft.trigger().transfer_leader(node_id).await;
         }
+    }
+
+    /// Prepares the end of the process: this node campaigns no more and, if it leads, makes the nearest voter that has
+    /// caught up its successor. Returns once that has committed an entry, or within two election timeouts.
+    pub async fn hand_over_leadership(&self) {
+        self.local.is_stopping.store(true, Ordering::Relaxed);
+        if !self.local.raft.get().is_some_and(|raft| raft.is_leader()) {
+            return;
+        }
+        let hand_over = async {
+            let (successor_ids, mut peers) = (self.list_successors(), self.local.list_peers());
+            peers.retain(|(node_id, _)| successor_ids.contains(node_id));
+            let requests = peers.iter().map(|(node_id, address)| self.recovery.fetch_report(address, Some(*node_id)));
+            let reports = FuturesUnordered::from_iter(requests).filter_map(|result| ready(result.ok()));
+            let successor = reports.filter(|report| ready(!report.is_stopping && !report.is_disk_full)).next().await?;
+            self.transfer_leadership(successor.node_id).await;
+            self.subscribe_leader().wait_for(|id| id.is_some_and(|id| id != self.get_node_id())).await.ok()?;
+            self.wait_for_read_barrier().await.ok()
+        };
+        _ = timeout(2 * self.local.config.tuning.election_timeout, hand_over).await;
     }
 
     pub fn get_status(&self) -> ConsensusStatus {

@@ -14,6 +14,7 @@ use crate::forwarding::{Forwarder, encode_command};
 use crate::local_raft::LocalRaft;
 use crate::methods::{EmptyRequest, INITIALIZE, LEAVE_INCARNATION};
 use crate::raft_types::{Membership, Peer};
+use crate::read_barrier::BarrierReader;
 use crate::recovery::Recovery;
 use crate::report::Report;
 use crate::{ConsensusError, Member, StateMachine};
@@ -26,11 +27,17 @@ pub(crate) struct ClusterCreator<M: StateMachine> {
     local: Arc<LocalRaft<M>>,
     recovery: Arc<Recovery<M>>,
     forwarder: Arc<Forwarder<M>>,
+    barrier_reader: Arc<BarrierReader<M>>,
 }
 
 impl<M: StateMachine> ClusterCreator<M> {
-    pub fn new(local: &Arc<LocalRaft<M>>, recovery: Arc<Recovery<M>>, forwarder: Arc<Forwarder<M>>) -> Arc<Self> {
-        let creator = Arc::new(Self { local: local.clone(), recovery, forwarder });
+    pub fn new(
+        local: &Arc<LocalRaft<M>>,
+        recovery: Arc<Recovery<M>>,
+        forwarder: Arc<Forwarder<M>>,
+        barrier_reader: Arc<BarrierReader<M>>,
+    ) -> Arc<Self> {
+        let creator = Arc::new(Self { local: local.clone(), recovery, forwarder, barrier_reader });
         local.register_handler(INITIALIZE, &creator, async |creator, members, _| {
             creator.initialize_raft(&members).await
         });
@@ -61,7 +68,7 @@ impl<M: StateMachine> ClusterCreator<M> {
         }
         if !(empty_reports.is_some() && self.request_initialization(first_voter, &members).await?) {
             // An earlier attempt may have ended between the initialization and the first command.
-            self.forwarder.wait_for_read_barrier().await?;
+            self.barrier_reader.wait_for_read_barrier().await?;
             if self.local.storage.state.read_machine(|machine, _| !machine.list_members().is_empty()) {
                 return Err(ConsensusError::AlreadyCreated);
             }

@@ -6,9 +6,10 @@ use std::time::Duration;
 use moefed_platform::process;
 use openraft::ServerState;
 use openraft::async_runtime::WatchReceiver;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::StateMachine;
+use crate::leader_tracker::LeaderContact;
 use crate::local_raft::{LocalRaft, RaftHandle};
 use crate::recovery::Recovery;
 
@@ -26,6 +27,8 @@ pub(crate) struct ElectionTimer<'a, M: StateMachine> {
     /// The latest term in which this node has seen a leader, or its term at the start.
     settled_term: u64,
     next_campaign_at: Instant,
+    /// The loss of a leader for which `next_campaign_at` was last set.
+    lost_at: Option<Instant>,
     /// While this node leads: when it was elected or last heard from a quorum.
     quorum_seen_at: Option<Instant>,
 }
@@ -33,12 +36,13 @@ pub(crate) struct ElectionTimer<'a, M: StateMachine> {
 impl<'a, M: StateMachine> ElectionTimer<'a, M> {
     pub fn new(local: &'a LocalRaft<M>, recovery: &'a Recovery<M>) -> Self {
         let next_campaign_at = Instant::now() + generate_jitter(local.config.tuning.heartbeat_interval);
-        Self { local, recovery, settled_term: local.storage.log.get_term(), next_campaign_at, quorum_seen_at: None }
+        let settled_term = local.storage.log.get_term();
+        Self { local, recovery, settled_term, next_campaign_at, lost_at: None, quorum_seen_at: None }
     }
 
     pub async fn monitor_leadership(mut self, raft: &RaftHandle<M>) {
         let tick_interval = self.local.config.tuning.heartbeat_interval / 2;
-        let mut server_metrics = raft.server_metrics();
+        let (mut server_metrics, mut leader_id) = (raft.server_metrics(), self.local.leader.leader_id.subscribe());
         loop {
             let (state, quorum_ack_age, learner_count) = {
                 let receiver = raft.metrics();
@@ -60,16 +64,21 @@ impl<'a, M: StateMachine> ElectionTimer<'a, M> {
             }
             if state == ServerState::Leader {
                 self.check_quorum(quorum_ack_age);
-                // Only a leader waits for a change: a follower's metrics change with every append.
                 if let Ok(Err(_)) = timeout(tick_interval, server_metrics.changed()).await {
                     tokio::time::sleep(tick_interval).await;
                 }
             } else {
-                if self.check_election_timer() {
+                if self.check_election_timer(raft) {
                     // A stopped Raft is handled in the next iteration.
                     let _ = raft.trigger().elect(true).await;
                 }
-                tokio::time::sleep(tick_interval / 2 + generate_jitter(tick_interval)).await;
+                let tick_at = Instant::now() + tick_interval / 2 + generate_jitter(tick_interval);
+                let wake_at = Some(self.next_campaign_at).filter(|time| *time > Instant::now()).unwrap_or(tick_at);
+                tokio::select! {
+                    biased;
+                    _ = timeout_at(wake_at.min(tick_at), leader_id.changed()) => {}
+                    Ok(_) = server_metrics.wait_until(|metrics| metrics.state == ServerState::Leader) => {}
+                }
             }
         }
     }
@@ -90,13 +99,32 @@ impl<'a, M: StateMachine> ElectionTimer<'a, M> {
         self.next_campaign_at = Instant::now() + election_timeout;
     }
 
+    /// Voters campaign in descending order of id, and yield to the first candidate that they support. Of two candidates
+    /// of one term, the one with the higher id deposes the other, so it must not be the later one.
+    fn schedule_first_campaign(&mut self, raft: &RaftHandle<M>, contact: &LeaderContact) {
+        let (node_id, tuning) = (self.local.config.node_id, &self.local.config.tuning);
+        if let Some(lost_at) = contact.lost_at
+            && self.lost_at.replace(lost_at) != Some(lost_at)
+        {
+            let stored = raft.server_metrics().borrow_watched().membership_config.clone();
+            let rank = stored.voter_ids().filter(|id| *id > node_id && *id != contact.ballot.node_id).count();
+            (self.settled_term, self.next_campaign_at) =
+                (contact.ballot.term, lost_at + tuning.heartbeat_interval / 2 * rank as u32);
+        }
+        if let Some(granted_at) = contact.granted_at {
+            self.next_campaign_at = self.next_campaign_at.max(granted_at + tuning.election_timeout / 4);
+        }
+    }
+
     /// Returns whether to start a pre-vote now.
-    fn check_election_timer(&mut self) -> bool {
+    fn check_election_timer(&mut self, raft: &RaftHandle<M>) -> bool {
         let election_timeout = self.local.config.tuning.election_timeout;
         self.quorum_seen_at = None;
         self.local.network.control.is_muted.store(false, Ordering::Relaxed);
-        if let Some(contact) = self.local.leader.get_contact()
+        let contact = self.local.leader.get_contact();
+        if let Some(contact) = &contact
             && contact.received_at.elapsed() < election_timeout
+            && contact.lost_at.is_none()
         {
             self.settled_term = contact.ballot.term;
             self.next_campaign_at = contact.received_at + election_timeout + generate_jitter(election_timeout / 8);
@@ -104,6 +132,9 @@ impl<'a, M: StateMachine> ElectionTimer<'a, M> {
             return false;
         }
         self.local.leader.set_leader(None);
+        if let Some(contact) = contact {
+            self.schedule_first_campaign(raft, &contact);
+        }
         // An election needs an fsync on each voter. The wait doubles with each term that produced no leader, so an
         // election completes on a disk that is slower than the timeout.
         let election_wait = match self.local.storage.log.get_term().saturating_sub(self.settled_term) {
@@ -112,7 +143,8 @@ impl<'a, M: StateMachine> ElectionTimer<'a, M> {
         };
         let is_due = Instant::now() >= self.next_campaign_at
             && self.local.storage.log.get_ballot_age() >= election_wait
-            && self.recovery.has_reached_floor();
+            && self.recovery.has_reached_floor()
+            && !self.local.is_stopping.load(Ordering::Relaxed);
         if is_due {
             self.next_campaign_at = Instant::now() + election_timeout / 8 + generate_jitter(election_timeout / 4);
         }

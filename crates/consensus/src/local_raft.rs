@@ -1,6 +1,7 @@
 //! This node's instance of Raft, with its storage and its calls to peers. It knows none of the components above it.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -32,6 +33,8 @@ pub(crate) struct LocalRaft<M: StateMachine> {
     pub leader: LeaderTracker,
     /// Set when recovery ends. Until then the node neither votes nor acknowledges.
     pub raft: OnceLock<RaftHandle<M>>,
+    /// The process is about to end, so it does not campaign.
+    pub is_stopping: AtomicBool,
     raft_config: Arc<openraft::Config>,
 }
 
@@ -57,8 +60,8 @@ impl<M: StateMachine> LocalRaft<M> {
             })?;
         let stored_log = LogSummary::from_raft_state(config.node_id, &stored_state);
         let network = Network { rpc, election_timeout: config.tuning.election_timeout, control: Arc::default() };
-        let (leader, raft) = Default::default();
-        Ok((Arc::new(Self { config, storage, network, leader, raft, raft_config }), stored_log))
+        let (leader, raft, is_stopping) = Default::default();
+        Ok((Arc::new(Self { config, storage, network, leader, raft, is_stopping, raft_config }), stored_log))
     }
 
     pub async fn start_raft(&self) -> &RaftHandle<M> {
@@ -116,6 +119,11 @@ impl<M: StateMachine> LocalRaft<M> {
                 let _ = raft.trigger().snapshot().await;
             }
         }
+    }
+
+    pub async fn wait_for_applied(&self, index: u64) {
+        let mut applied = self.storage.state.subscribe_applied();
+        applied.wait_for(|applied_index| *applied_index >= index).await.expect("the node owns the sender");
     }
 
     pub fn get_raft(&self) -> Result<&RaftHandle<M>, ConsensusError> {

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Member;
 use crate::raft_types::{EncodedCommand, LogId, Types, Vote};
+use crate::read_barrier::BallotReport;
 use crate::report::Report;
 use crate::storage::RecordHash;
 
@@ -24,14 +25,23 @@ const fn declare_method<Request: Serialize + DeserializeOwned, Response: Seriali
 
 pub const APPEND: Method<AppendEntriesRequest<Types>, AppendResponse> =
     declare_method("consensus/append", Lane::Consensus);
+/// Like [`APPEND`], while earlier requests are in flight. The recipient waits for them. Release 0.3.1 lacks it.
+pub const APPEND_NEXT: Method<AppendEntriesRequest<Types>, AppendResponse> =
+    declare_method("consensus/append-next", Lane::Consensus);
 pub const VOTE: Method<VoteRequest<Types>, VoteResponse<Types>> = declare_method("consensus/vote", Lane::Consensus);
 pub const PRE_VOTE: Method<VoteRequest<Types>, VoteResponse<Types>> =
     declare_method("consensus/pre-vote", Lane::Consensus);
 pub const TRANSFER_LEADER: Method<TransferLeaderRequest<Types>, TransferLeaderResponse<Types>> =
     declare_method("consensus/transfer-leader", Lane::Consensus);
 pub const SEND_SNAPSHOT: Method<SnapshotPage, Option<Vote>> = declare_method("consensus/snapshot", Lane::Bulk);
+/// Relates to [`SEND_SNAPSHOT`] as [`APPEND_NEXT`] does to [`APPEND`].
+pub const SEND_SNAPSHOT_NEXT: Method<SnapshotPage, Option<Vote>> =
+    declare_method("consensus/snapshot-next", Lane::Bulk);
 /// Returns the encoded response of the state machine and the log index.
 pub const PROPOSE: Method<EncodedCommand, (Bytes, u64)> = declare_method("consensus/propose", Lane::Control);
+/// The same on another connection, so that no other request waits behind a large command.
+pub const PROPOSE_LARGE: Method<EncodedCommand, (Bytes, u64)> = declare_method(PROPOSE.path, Lane::Proposal);
+pub const GET_BALLOT: Method<EmptyRequest, BallotReport> = declare_method("consensus/ballot", Lane::Consensus);
 pub const GET_READ_INDEX: Method<EmptyRequest, u64> = declare_method("consensus/read-index", Lane::Consensus);
 pub const GET_REPORT: Method<EmptyRequest, Report> = declare_method("consensus/report", Lane::Consensus);
 /// Asks the first voter to begin a new log. Returns false if a node has a log already.

@@ -100,6 +100,9 @@ pub(crate) struct Report {
     /// A write waits for disk space.
     #[serde(default)]
     pub is_disk_full: bool,
+    /// The process is about to end, so it takes over no leadership.
+    #[serde(default)]
+    pub is_stopping: bool,
     /// The node's [`crate::StateMachine::LATEST_FORMAT_VERSION`]. Releases before 0.3.1 report none.
     #[serde(default)]
     pub format_version: u32,

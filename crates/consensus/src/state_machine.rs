@@ -35,6 +35,11 @@ pub trait StateMachine: Clone + Default + Serialize + DeserializeOwned + Send + 
         Ok(())
     }
 
+    /// Returns a key if the repetitions of `command` may share its entry and its response. Equal keys mark repetitions.
+    fn compute_proposal_key(_command: &Self::Command) -> Option<[u8; 32]> {
+        None
+    }
+
     /// Applies `command`. Each `(key, value)` pushed to `archive` is stored outside the state, until an empty
     /// value deletes the key.
     fn apply(&mut self, log_index: u64, command: Self::Command, archive: &mut Vec<(String, Vec<u8>)>)

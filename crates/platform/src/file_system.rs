@@ -51,6 +51,16 @@ pub trait FileSystem: Send + Sync {
         Ok(u64::MAX)
     }
 
+    /// Reads from memory that outlives a process, but not the machine's boot, and is in no image of a disk.
+    fn read_boot_record(&self, _name: &str) -> Option<Vec<u8>> {
+        None
+    }
+
+    /// After success, [`Self::read_boot_record`] returns `contents` or nothing. It does not block.
+    fn write_boot_record(&self, _name: &str, _contents: &[u8]) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Opens a file that bypasses the page cache where the file system allows it. The offset, length and buffer address
     /// of each read and write must be multiples of [`BLOCK_BYTES`]. Durability still requires [`File::sync`].
     fn open_direct(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>> {

@@ -4,6 +4,7 @@
 //! disk through [`FileSystem`] and the network through [`Transport`], and measures time with `tokio::time`. The same
 //! code therefore runs on an operating system and in the deterministic simulation.
 
+mod boot_records;
 mod config;
 pub mod file_system;
 mod hedging;

@@ -127,6 +127,14 @@ impl FileSystem for OsFileSystem {
         Ok(statistics.f_blocks * statistics.f_frsize)
     }
 
+    fn read_boot_record(&self, name: &str) -> Option<Vec<u8>> {
+        crate::boot_records::read_boot_record(name)
+    }
+
+    fn write_boot_record(&self, name: &str, contents: &[u8]) -> io::Result<()> {
+        crate::boot_records::write_boot_record(name, contents)
+    }
+
     fn lock_file(&self, path: &Path) -> io::Result<Box<dyn Send + Sync>> {
         let file = build_open_options().create(true).open(path)?;
         file.try_lock().map_err(|error| name_operation("flock", error.into()))?;

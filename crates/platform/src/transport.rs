@@ -12,6 +12,8 @@ pub enum Lane {
     Control,
     Bulk,
     Consensus,
+    /// Large commands on their way to the ledger's leader.
+    Proposal,
 }
 
 /// Request extension that spreads the concurrent requests of one address and [`Lane`] over up to this many connections.

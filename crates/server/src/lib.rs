@@ -35,6 +35,7 @@ mod request_metrics;
 mod response_cache;
 mod runtime;
 mod shard;
+mod shutdown;
 mod slow_nodes;
 mod startup;
 mod status;

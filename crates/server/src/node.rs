@@ -21,6 +21,7 @@ use crate::replicated_ledger::ReplicatedLedger;
 use crate::request_metrics::RequestMetrics;
 use crate::response_cache::ResponseCache;
 use crate::shard::Shard;
+use crate::shutdown::Shutdown;
 use crate::upload_activity::UploadActivity;
 
 pub(crate) type NodeContext = Arc<Components>;
@@ -43,6 +44,7 @@ pub(crate) struct Components {
     pub hold_requests: HoldRequests,
     pub metrics: RequestMetrics,
     pub known_expiries: KnownExpiries,
+    pub shutdown: Shutdown,
     /// The start of [`crate::probes::NodeReport::write_blocked_duration`].
     pub write_blocked_since: parking_lot::Mutex<Option<tokio::time::Instant>>,
 }

@@ -70,6 +70,9 @@ pub(crate) struct NodeReport {
     /// The replicas for which most majorities of this node's chunks wait, although another replica is timely.
     #[serde(default)]
     pub blocking_replicas: BTreeSet<NodeId>,
+    /// The process has been told to stop, and ends within seconds.
+    #[serde(default)]
+    pub is_stopping: bool,
 }
 
 impl NodeReport {
@@ -192,6 +195,7 @@ pub(crate) fn build_report(context: &NodeContext) -> NodeReport {
         feature_level: FeatureLevel::LATEST.into(),
         digest: *context.ledger.latest_digest.lock(),
         load: context.ledger.read(|ledger| context.load.build_report(ledger, context.ledger.has_stalled_barrier())),
+        is_stopping: context.shutdown.has_begun(),
         blocking_replicas: context.shard.list_blocking_replicas(),
     };
     let mut write_blocked_since = context.write_blocked_since.lock();

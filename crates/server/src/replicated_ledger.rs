@@ -11,11 +11,12 @@ use moefed_ledger::{Command, Ledger, Operation, Outcome, ReleaseCounts, Response
 use moefed_platform::process::{get_unix_millis, spawn_essential};
 use moefed_protocol::backup::LOST_RECORD;
 use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, ManifestSummary, NodeId, SubmissionId, Version};
+use moefed_record::hash_message;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::digest::{DigestInput, StateDigest, is_digest_due};
 use crate::load::BarrierTracker;
@@ -65,6 +66,15 @@ impl StateMachine for LedgerMachine {
 
     fn check_command(&self, command: &Command) -> Result<(), ConsensusError> {
         self.ledger.check_feature_level(&command.operation).map_err(|error| ConsensusError::Unavailable(error.message))
+    }
+
+    /// A site repeats these on another node after a timeout, and each repetition has another time.
+    fn compute_proposal_key(command: &Command) -> Option<[u8; 32]> {
+        use Operation::{BeginSubmission, CheckToken, CommitSubmission, RegisterSubmission};
+        let operation =
+            if let CheckToken { operation, .. } = &command.operation { operation } else { &command.operation };
+        matches!(operation, BeginSubmission(_) | RegisterSubmission { .. } | CommitSubmission { .. })
+            .then(|| hash_message(&command.operation).into())
     }
 
     fn apply(&mut self, log_index: u64, command: Command, archive: &mut ArchiveRecords) -> Response {
@@ -276,9 +286,12 @@ impl ReplicatedLedger {
         self.wait_for_condition_or_barrier(BARRIER_DELAY, || self.has_applied(index)).await
     }
 
-    /// Waits until `min_version` is published, the study is finished or `max_wait` has passed, and then for a read
-    /// barrier. Fails early if this node loses the quorum, so that the client can wait elsewhere.
+    /// Waits for a read barrier, and then until `min_version` is published, the study is finished or `max_wait` has
+    /// passed. Every state after the barrier is recent enough for this call, so a publication costs no round trip.
+    /// Fails early if this node loses the quorum, so that the client can wait elsewhere.
     pub async fn wait_for_version(&self, min_version: Version, max_wait: Duration) -> Result<(), ApiError> {
+        let deadline = Instant::now() + max_wait;
+        self.wait_for_barrier().await?;
         let (mut latest_version, mut leader) = (self.latest_version.subscribe(), self.consensus.subscribe_leader());
         let wait = async {
             loop {
@@ -292,8 +305,7 @@ impl ReplicatedLedger {
                 }
             }
         };
-        timeout(max_wait, wait).await.unwrap_or(Ok(()))?;
-        self.wait_for_barrier().await.map(drop)
+        timeout_at(deadline, wait).await.unwrap_or(Ok(()))
     }
 
     /// After an error with a retryable code the operation may still take effect.

@@ -17,19 +17,19 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::memory_limit::apply_memory_budget;
 use crate::{Node, NodeError};
 
-/// Serves until SIGTERM or SIGINT. Whatever was acknowledged is already durable, so there is nothing to flush.
+/// Serves until SIGTERM or SIGINT. It then drains the node, unless a second signal follows.
 pub async fn run_node(mut config: NodeConfig) -> Result<(), NodeError> {
     enable_exit_on_panic();
     apply_memory_budget(&mut config);
     let listen_for = |kind| signal(kind).map_err(|source| NodeError::Io { action: "handle signals".into(), source });
     let (mut terminate, mut interrupt) = (listen_for(SignalKind::terminate())?, listen_for(SignalKind::interrupt())?);
-    let mut stop_signal = std::pin::pin!(async {
+    let mut wait_for_signal = async || {
         tokio::select! {
             biased;
             _ = terminate.recv() => {}
             _ = interrupt.recv() => {}
         }
-    });
+    };
     let peer_tls = create_server_tls(&config.peer_certificate, Some(config.ca_file.clone()));
     let api_tls = create_server_tls(&config.api_certificate, None);
     let transport = HttpsTransport::new(HttpsOptions {
@@ -42,7 +42,7 @@ pub async fn run_node(mut config: NodeConfig) -> Result<(), NodeError> {
     // The listeners open last: while the store loads, a refused connection sends clients to another node at once.
     let node = tokio::select! {
         biased;
-        () = &mut stop_signal => {
+        () = wait_for_signal() => {
             prepare_exit(node_id);
             return Ok(());
         }
@@ -53,9 +53,18 @@ pub async fn run_node(mut config: NodeConfig) -> Result<(), NodeError> {
     // A client repeats a failed request on the other nodes, so an exit after its panic would stop all of them.
     let api_router =
         node.get_api_router().layer(from_fn(|request: Request, next: Next| tolerate_panics(next.run(request))));
+    let stop_node = async {
+        wait_for_signal().await;
+        tracing::info!(%node_id, "draining the node");
+        tokio::select! {
+            biased;
+            () = wait_for_signal() => {}
+            () = node.drain_requests() => {}
+        }
+    };
     tokio::select! {
         biased;
-        () = stop_signal => {}
+        () = stop_node => {}
         result = serve_https(peer_listener, peer_tls, node.get_peer_router()) => result?,
         result = serve_https(api_listener, api_tls, api_router) => result?,
     }

@@ -103,6 +103,7 @@ impl Node {
             hold_requests: Default::default(),
             metrics: Default::default(),
             known_expiries: Default::default(),
+            shutdown: Default::default(),
             write_blocked_since: Default::default(),
             admission: Admission::new(&config.resources, &shard.replica.cache),
             shard,
@@ -126,6 +127,11 @@ impl Node {
         spawn(peer::track_removed_nodes(context.clone()));
         spawn(certificates::log_expiry_warnings(context.clone()));
         Ok(Self { context })
+    }
+
+    /// Returns, within about two seconds, once the process can end without delaying a client or another node.
+    pub async fn drain_requests(&self) {
+        crate::shutdown::drain_node(&self.context).await;
     }
 
     /// Returns read access to this node's copy of the ledger, for checks from within the process.

@@ -151,6 +151,12 @@ class Cluster:
         for node in self.select_nodes(names):
             node.kill_process()
 
+    def remove_boot_records(self, *nodes):
+        """Removes what a reboot of the machines of these stopped nodes would."""
+        for node in nodes:
+            for path in Path(f"/dev/shm/moefed-{os.geteuid()}").glob(f"ledger-{self.cluster_id}-*:{node.peer_port}"):
+                path.unlink()
+
     def wipe_nodes(self):
         """Restarts all nodes without data, as a restore or a next study requires."""
         self.stop_nodes()

@@ -1,8 +1,11 @@
 """Starting a node on a damaged or foreign data directory."""
 
+import contextlib
 import os
 import shutil
 import subprocess
+
+import pytest
 
 from system.harness import ApiCluster, create_directory, expect_failure, measure_wait
 
@@ -59,16 +62,19 @@ def test_node_starts_with_unreadable_segment():
     assert has_resumed, f"the node is running: {faulty_node.is_running()}; the ledger has resumed: {has_resumed}"
 
 
-def test_node_starts_with_unreadable_ledger_log():
-    """Known issue: one unreadable file of the ledger's log prevents a node's start.
+@pytest.mark.parametrize("is_reboot", [False, True])
+def test_node_starts_with_unreadable_ledger_log(is_reboot):
+    """Known issue: after a power loss, one unreadable file of the ledger's log prevents a node's start.
 
-    All nodes stop, as in a power loss. On one node, each read of a log segment then fails with EIO.
+    All nodes stop. On one node, each read of a log segment then fails with EIO.
     """
     directory = create_directory()
     cluster = ApiCluster(directory=directory, expert_count=2)
     version = cluster.publish_round(range(2))
     for node in cluster.nodes:
         node.kill_process()
+    if is_reboot:
+        cluster.remove_boot_records(*cluster.nodes)
     faulty_node, *healthy_nodes = cluster.nodes
     segment_path = max(faulty_node.data_directory.glob("ledger/raft-0/*"), key=lambda path: path.stat().st_size)
     injection = ["-e", "inject=read,pread64:error=EIO"]
@@ -89,7 +95,7 @@ def test_node_starts_with_unreadable_ledger_log():
         node.start_process()
     resumed_version = cluster.get_version(timeout=15)
     print("log of the faulty node:", faulty_node.find_log_lines("rror", "ERROR")[-1:])
-    with expect_failure("QA2"):
+    with expect_failure("QA2") if is_reboot else contextlib.nullcontext():
         assert resumed_version == version, (
             f"with one damaged log segment, {faulty_node.name} has exit status {faulty_node.process.poll()}, "
             f"and the cluster serves version {resumed_version}, expected {version}"

@@ -1,5 +1,6 @@
 """The choice of the ledger's voters, and failures while it changes."""
 
+import contextlib
 import signal
 import time
 
@@ -172,7 +173,7 @@ def test_members_serve_after_replacement_of_voters_beside_spare_node():
 
 
 def test_five_nodes_in_three_zones_survive_a_loss_and_a_restart():
-    """Known issue: five nodes in zones a, a, a, b and c stop the ledger after one node is lost and another restarts.
+    """Regression: five nodes in zones a, a, a, b and c stop the ledger after one node is lost and another restarts.
 
     A voter of zone a is lost. Two seconds later the node of zone b restarts, so four of five nodes run.
     """
@@ -189,11 +190,9 @@ def test_five_nodes_in_three_zones_survive_a_loss_and_a_restart():
     cluster.nodes[3].kill_process()
     cluster.nodes[3].start_process()
     receipt = cluster.send_submission(*submission, timeout=25)
-    with expect_failure("PA3"):
-        assert "error" not in receipt, (
-            f"with {len(voters)} voters, the submission gives {receipt}; problems:"
-            f" {cluster.get_status()['problems'][:2]}"
-        )
+    assert "error" not in receipt, (
+        f"with {len(voters)} voters, the submission gives {receipt}; problems: {cluster.get_status()['problems'][:2]}"
+    )
 
 
 def test_reduction_of_voters_drops_down_node():
@@ -213,6 +212,7 @@ def test_reduction_of_voters_drops_down_node():
     cluster.publish_round(range(2))
 
     cluster.nodes[1].kill_process()
+    cluster.remove_boot_records(cluster.nodes[1])
     cluster.nodes[1].start_process()
     version = cluster.get_version(timeout=20)
     cluster.run_command("status", timeout=30)
@@ -256,6 +256,7 @@ def test_ledger_resumes_after_power_loss_during_change_of_voters():
         unblock_ports()
         time.sleep(3)
         cluster.stop_nodes()
+        cluster.remove_boot_records(*cluster.nodes)
         for node in old_voters:
             node.resume_writes()
         cluster.start_nodes()
@@ -272,8 +273,9 @@ def test_ledger_resumes_after_power_loss_during_change_of_voters():
         cluster.stop_nodes()
 
 
-def test_follower_restarts_beside_dead_voter():
-    """Known issue: one of three voters is dead, and the other follower restarts with its disk intact."""
+@pytest.mark.parametrize("is_reboot", [False, True])
+def test_follower_restarts_beside_dead_voter(is_reboot):
+    """One of three voters is dead, and the other follower restarts with its disk intact. A reboot is a known issue."""
     cluster = ApiCluster(expert_count=2, expert_bytes=4096)
     leader = cluster.get_leader()
     dead_node, restarted_node = [node for node in cluster.nodes if node is not leader]
@@ -281,8 +283,10 @@ def test_follower_restarts_beside_dead_voter():
     version = cluster.publish_round([0, 1])
     restarted_node.process.terminate()
     restarted_node.process.wait()
+    if is_reboot:
+        cluster.remove_boot_records(restarted_node)
     restarted_node.start_process()
     receipt = cluster.send_submission(*cluster.create_submission("s0", version, [0, 1]), timeout=45)
     cluster.run_command("status", timeout=30)
-    with expect_failure("V14"):
+    with expect_failure("V14") if is_reboot else contextlib.nullcontext():
         assert receipt.get("status") == "accepted", f"with two of three nodes running, a submission got {receipt}"

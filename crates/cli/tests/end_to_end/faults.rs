@@ -63,7 +63,17 @@ fn round_survives_every_node_in_turn_returning_with_an_empty_or_old_disk() {
 fn operator_resumes_on_a_majority_when_a_voter_does_not_return() {
     let mut cluster = TestCluster::start();
     cluster.submit_accepted("site-000", &[(1, 1), (2, 2)]);
+    let config = std::fs::read_to_string(cluster.directory.path().join("nodes/node-0/node.toml")).unwrap();
+    let cluster_id = config.lines().find(|line| line.starts_with("cluster_id")).unwrap().split('"').nth(1).unwrap();
     cluster.nodes.stop().unwrap();
+    // A power loss also removes the boot records.
+    let directories = std::fs::read_dir("/dev/shm").unwrap().flatten();
+    let directories = directories.filter(|entry| entry.file_name().to_string_lossy().starts_with("moefed-"));
+    for entry in directories.flat_map(|entry| std::fs::read_dir(entry.path())).flatten().flatten() {
+        if entry.file_name().to_string_lossy().contains(cluster_id) {
+            std::fs::remove_file(entry.path()).unwrap();
+        }
+    }
     for name in ["node-0", "node-1", "node-2"] {
         cluster.nodes.start_node(name).unwrap();
     }

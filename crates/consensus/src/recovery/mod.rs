@@ -5,7 +5,10 @@
 //!   after that, and every forgotten acknowledgement that matters precedes the entry.
 //! - **Poll.** When no leader can commit, every electable node reports its state (see [`rule`]).
 //!
-//! The node then promises the bounding ballot and starts Raft. Until its log reaches the bounding log id, its *floor*,
+//! If neither answers soon, a process whose log matches the boot record of its predecessor has forgotten nothing, and
+//! needs no bounds.
+//!
+//! Otherwise the node promises the bounding ballot and starts Raft. Until its log reaches the bounding log id, its *floor*,
 //! it does not campaign and votes only for logs that reach it. `tests/recovery_model` checks the protocol.
 
 mod rule;
@@ -35,6 +38,8 @@ pub(crate) const FENCE_TIMEOUT: Duration = Duration::from_secs(5);
 const FENCE_STALL_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Covers the election and the first commit after an operator's resume.
 const RESUME_TIMEOUT: Duration = Duration::from_secs(3);
+/// The peers go first, because a boot record does not know of a process that has run on another machine meanwhile.
+const BOOT_RECORD_DELAY: Duration = Duration::from_millis(300);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -113,6 +118,9 @@ impl<M: StateMachine> Recovery<M> {
                 *self.floor.lock() = Some(bounds.floor);
                 self.local.storage.log.set_incarnation_id(bounds.incarnation_id);
                 self.local.storage.log.raise_ballot(bounds.ballot).await;
+            }
+            () = sleep(BOOT_RECORD_DELAY), if self.local.storage.is_log_verified => {
+                tracing::info!("the ledger is as the previous process on this machine left it; resuming without a poll");
             }
         }
         self.awaited_node_ids.lock().clear();
@@ -274,6 +282,7 @@ impl<M: StateMachine> Recovery<M> {
             is_complete: self.local.storage.log.is_complete(),
             is_archive_partial: !self.local.storage.archive.get_status().is_complete(),
             is_disk_full: self.local.storage.is_disk_full(),
+            is_stopping: self.local.is_stopping.load(Ordering::Relaxed),
             format_version: M::LATEST_FORMAT_VERSION,
             log,
         })

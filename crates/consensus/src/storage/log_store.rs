@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, timeout};
 
+use super::boot_record::{BootRecord, Promises};
 use super::log_segments::SegmentWriter;
 use super::log_state::{Change, LogState};
 use crate::config::PAGE_BYTES;
@@ -28,6 +29,7 @@ const IDLE_FLUSH_INTERVAL: Duration = Duration::from_millis(500);
 pub(crate) struct LogStore {
     shared: Arc<Mutex<Shared>>,
     flush_request: Arc<Notify>,
+    append_signal: Arc<Notify>,
 }
 
 #[derive(Default)]
@@ -39,6 +41,8 @@ struct Shared {
     ballot_saved_at: Option<Instant>,
     /// The value of `is_complete` in the hard state on the disk.
     is_durably_complete: bool,
+    /// The log covers the promises of all earlier processes.
+    has_reached_floor: bool,
     /// The directory was incomplete and had no log at the start, so the stored incarnation id binds this node only if
     /// it has a snapshot, which openraft then makes the start of the log.
     is_incarnation_unknown: bool,
@@ -70,7 +74,7 @@ impl Shared {
 }
 
 impl LogStore {
-    pub(super) fn start(state: LogState, writer: SegmentWriter) -> Self {
+    pub(super) fn start(state: LogState, writer: SegmentWriter, boot_record: BootRecord) -> Self {
         let (file_bytes, ballot_saved_at) = (writer.get_file_bytes(), Some(Instant::now()));
         let (is_durably_complete, flushed_log_id) = (state.hard_state.is_complete, state.get_last_log_id());
         let is_incarnation_unknown = !is_durably_complete && flushed_log_id.is_none();
@@ -79,20 +83,22 @@ impl LogStore {
             file_bytes,
             ballot_saved_at,
             is_durably_complete,
+            has_reached_floor: boot_record.is_valid(),
             is_incarnation_unknown,
             flushed_log_id,
             ..Shared::default()
         };
-        let store = Self { shared: Arc::new(Mutex::new(shared)), flush_request: Arc::default() };
-        process::spawn_essential(store.clone().run_writer(writer));
+        let (flush_request, append_signal) = Default::default();
+        let store = Self { shared: Arc::new(Mutex::new(shared)), flush_request, append_signal };
+        process::spawn_essential(store.clone().run_writer(writer, boot_record));
         store
     }
 
-    async fn run_writer(self, mut writer: SegmentWriter) {
+    async fn run_writer(self, mut writer: SegmentWriter, mut boot_record: BootRecord) {
         let mut durable_hard_state = self.shared.lock().state.hard_state.clone();
         loop {
             let _ = timeout(IDLE_FLUSH_INTERVAL, self.flush_request.notified()).await;
-            let (hard_state, changes, callbacks, appended_bytes, last_log_id) = {
+            let (hard_state, changes, callbacks, appended_bytes, last_log_id, promises) = {
                 let mut shared = self.shared.lock();
                 let changes = std::mem::take(&mut shared.queued_changes);
                 let callbacks = std::mem::take(&mut shared.flush_callbacks);
@@ -102,9 +108,11 @@ impl LogStore {
                     callbacks,
                     shared.appended_bytes,
                     shared.state.get_last_log_id(),
+                    shared.has_reached_floor.then(|| Promises::from_log(&shared.state)),
                 )
             };
             if !changes.is_empty() || hard_state != durable_hard_state {
+                promises.inspect(|promises| boot_record.add_pending_state(*promises));
                 writer.write_frame(hard_state.clone(), changes).await;
                 durable_hard_state = hard_state;
                 let mut shared = self.shared.lock();
@@ -112,6 +120,7 @@ impl LogStore {
                 shared.flushed_log_id = last_log_id;
                 shared.file_bytes = writer.get_file_bytes();
             }
+            promises.inspect(|promises| boot_record.set_durable_state(*promises));
             callbacks.into_iter().for_each(|callback| callback());
         }
     }
@@ -175,7 +184,10 @@ impl LogStore {
     }
 
     pub async fn mark_complete(&self) {
-        self.shared.lock().state.hard_state.is_complete = true;
+        {
+            let mut shared = self.shared.lock();
+            (shared.state.hard_state.is_complete, shared.has_reached_floor) = (true, true);
+        }
         self.flush_changes().await;
         self.shared.lock().is_durably_complete = true;
     }
@@ -200,6 +212,16 @@ impl LogStore {
 
     pub fn get_last_log_id(&self) -> Option<LogId> {
         self.shared.lock().state.get_last_log_id()
+    }
+
+    pub async fn wait_for_entry(&self, log_id: Option<LogId>) {
+        loop {
+            let append = self.append_signal.notified();
+            if self.get_last_log_id() >= log_id {
+                return;
+            }
+            append.await;
+        }
     }
 
     /// Returns an id that covers every entry and snapshot that this node has acknowledged.
@@ -288,6 +310,7 @@ impl RaftLogStorage<Types> for LogStore {
                 shared.queue_change(Change::Append(entry));
             }
         }
+        self.append_signal.notify_waiters();
         self.request_flush(move || callback.io_completed(Ok(())));
         Ok(())
     }

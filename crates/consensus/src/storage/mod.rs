@@ -8,6 +8,7 @@ mod archive;
 mod archive_files;
 mod archive_inventory;
 mod archive_writer;
+mod boot_record;
 #[cfg(test)]
 mod conformance;
 mod disk;
@@ -24,6 +25,7 @@ use moefed_record::RecordError;
 pub(crate) use self::archive::Archive;
 pub use self::archive::ArchiveStatus;
 pub(crate) use self::archive_files::RecordHash;
+use self::boot_record::BootRecord;
 use self::disk::Directory;
 use self::log_segments::SegmentWriter;
 use self::log_state::LogState;
@@ -38,6 +40,8 @@ pub(crate) struct Storage<M> {
     pub log: LogStore,
     pub state: StateStore<M>,
     pub archive: Archive,
+    /// The boot record shows that the log is as the previous process left it.
+    pub is_log_verified: bool,
     _directory_lock: Box<dyn Send + Sync>,
 }
 
@@ -48,18 +52,20 @@ impl<M: StateMachine> Storage<M> {
         file_system: Arc<dyn FileSystem>,
         replaces_unreadable: bool,
     ) -> Result<Self, ConsensusError> {
-        let config = config.clone();
+        let (own_config, disk) = (config.clone(), file_system.clone());
         let (directory_lock, archive, loaded) = process::run_blocking(move || {
-            let root = Directory::open(file_system, config.directory.clone())?;
+            let root = Directory::open(disk, own_config.directory.clone())?;
             let directory_lock = root.lock()?;
-            let loaded = load_latest_generation::<M>(&root, &config, replaces_unreadable)?;
+            let loaded = load_latest_generation::<M>(&root, &own_config, replaces_unreadable)?;
             Ok::<_, ConsensusError>((directory_lock, Archive::load(root.open_subdirectory("archive")?)?, loaded))
         })
         .await?;
         process::spawn_essential(archive.clone().run_writer());
-        let log = LogStore::start(loaded.log_state, loaded.writer);
+        let boot_record = BootRecord::load(file_system, config, &loaded.log_state);
+        let is_log_verified = boot_record.is_valid();
+        let log = LogStore::start(loaded.log_state, loaded.writer, boot_record);
         let state = StateStore::new(loaded.directory, loaded.snapshot, log.clone(), archive.clone());
-        Ok(Self { log, state, archive, _directory_lock: directory_lock })
+        Ok(Self { log, state, archive, is_log_verified, _directory_lock: directory_lock })
     }
 
     /// Returns whether a write of the log, the snapshot or the archive waits for free blocks or inodes.

@@ -150,9 +150,9 @@ fn concurrent_read_barriers_share_requests() {
             cluster.received_bytes.lock().clear();
             let barriers = (0..barrier_count).map(|_| cluster.try_check_node((leader_id + 1) % 3));
             assert!(futures::future::join_all(barriers).await.into_iter().all(|has_succeeded| has_succeeded));
-            cluster.received_bytes.lock()[&(leader_id, "read-index".to_owned())]
+            cluster.received_bytes.lock()[&(leader_id, "ballot".to_owned())]
         };
-        assert_eq!(count_request_bytes(100).await, 2 * count_request_bytes(1).await);
+        assert!(count_request_bytes(100).await <= 2 * count_request_bytes(1).await);
     });
 }
 
@@ -170,6 +170,40 @@ fn oversized_commands_and_invalid_requests_are_refused() {
             let expected = if operation == "unknown" { "unknown peer method" } else { "invalid peer message" };
             assert!(!response.status().is_success() && String::from_utf8_lossy(response.body()).contains(expected));
         }
+        cluster.check_running_nodes().await;
+    });
+}
+
+#[test]
+fn repetitions_of_a_proposal_share_its_entry() {
+    run_seeds(3, async |simulation| {
+        let cluster = Cluster::new(simulation, 3).create(3).await;
+        cluster.refused_operations.lock().push("append");
+        let propose = |node_id| {
+            let command = Command::Add { value: u64::MAX, padding: vec![1; 100_000].into() };
+            cluster.call_node(node_id, |node| async move { node.propose(command).await.unwrap().1 })
+        };
+        let resume_appends = async {
+            sleep(Duration::from_millis(100)).await;
+            cluster.refused_operations.lock().clear();
+        };
+        let (indexes, ()) = tokio::join!(biased; futures::future::join_all((0..3).map(propose)), resume_appends);
+        assert_eq!(indexes, [indexes[0]; 3]);
+    });
+}
+
+#[test]
+fn peers_without_the_pipelined_methods_receive_the_log_and_the_snapshot() {
+    run_seeds(3, async |simulation| {
+        let cluster = Cluster::new(simulation, 3).create(3).await;
+        cluster.refused_operations.lock().extend(["append-next", "snapshot-next", "ballot"]);
+        let (leader_id, wiped_id) = (cluster.get_leader(), (cluster.get_leader() + 1) % 3);
+        cluster.crash_node(wiped_id);
+        cluster.disks[wiped_id].wipe();
+        cluster.pad_snapshot(3 << 20).await;
+        futures::future::join_all((0..20).map(|_| cluster.add_values(leader_id, 5))).await;
+        sleep(Duration::from_secs(1)).await;
+        cluster.start_node(wiped_id).await;
         cluster.check_running_nodes().await;
     });
 }

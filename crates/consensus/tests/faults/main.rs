@@ -2,7 +2,11 @@
 //!
 //! `CONSENSUS_SEEDS=first..end` replaces the seeds of every test, and `RUST_LOG` prints the nodes' logs.
 
+#![recursion_limit = "256"]
+
 mod archive;
+mod boot_records;
+mod distance;
 mod fuzz;
 mod leadership;
 mod membership;

@@ -70,6 +70,7 @@ fn a_rolling_restart_needs_no_operator_while_one_voter_stays_dead() {
         cluster.crash_node(4);
         for node_id in 0..4 {
             cluster.add_values(node_id, 5).await;
+            cluster.cut_power([node_id]);
             cluster.start_node(node_id).await;
             cluster.check_running_nodes().await;
         }
@@ -132,6 +133,10 @@ fn a_rolled_back_voter_does_not_help_a_lagging_one_to_an_election() {
         cluster.add_values(leader_id, 5).await;
         cluster.crash_node(follower_id);
         cluster.disks[follower_id].restore_snapshot(&image);
+        // The appends that the partition delays must expire, or the isolated node would not lag.
+        cluster.crash_node(leader_id);
+        sleep(Duration::from_secs(15)).await;
+        cluster.cut_power([leader_id]);
         // A process whose disk is full reports its log but cannot campaign, so the others get to try first.
         cluster.start_node(leader_id).await;
         cluster.disks[leader_id].set_capacity_bytes(Some(0));
@@ -322,6 +327,7 @@ fn a_follower_restarts_beside_a_voter_with_a_full_disk() {
         let full_id = if simulation.choose_bool(0.5) { leader_id } else { other_id };
         cluster.disks[full_id].set_capacity_bytes(Some(0));
         cluster.add_values(restarted_id, 5).await;
+        cluster.cut_power([restarted_id]);
         cluster.start_node(restarted_id).await;
         sleep(Duration::from_secs(4)).await;
         assert!(cluster.try_add_value(restarted_id).await);
@@ -339,6 +345,7 @@ fn a_resume_succeeds_only_if_the_ledger_commits_afterwards() {
         cluster.crash_node(dead_id);
         full_ids.iter().for_each(|node_id| cluster.disks[*node_id].set_capacity_bytes(Some(0)));
         assert!(resume_on_majority(&cluster, leader_id).await.unwrap_err().contains("have full disks"));
+        cluster.cut_power([restarted_id]);
         cluster.start_node(restarted_id).await;
         cluster.disks[full_ids[0]].set_capacity_bytes(None);
         assert!(!cluster.try_add_value(leader_id).await);

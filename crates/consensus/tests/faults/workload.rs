@@ -28,6 +28,8 @@ pub struct NumberList {
     pub indexes: BTreeMap<u64, u64>,
     membership_version: u64,
     failed_ids: BTreeSet<u32>,
+    /// Only enlarges the snapshot.
+    padding: Bytes,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,6 +38,7 @@ pub enum Command {
     Add { value: u64, padding: Bytes },
     UpdateArchive { added: Vec<u64>, deleted: Vec<u64> },
     MarkFailed(u32),
+    PadSnapshot { byte_count: usize },
 }
 
 impl StateMachine for NumberList {
@@ -44,6 +47,10 @@ impl StateMachine for NumberList {
 
     fn get_format_version(&self) -> u32 {
         Self::LATEST_FORMAT_VERSION + u32::from(self.indexes.contains_key(&LATER_FORMAT_VALUE))
+    }
+
+    fn compute_proposal_key(command: &Command) -> Option<[u8; 32]> {
+        matches!(command, Command::Add { .. }).then(|| moefed_record::hash_message(command).into())
     }
 
     fn apply(&mut self, log_index: u64, command: Command, archive: &mut Vec<(String, Vec<u8>)>) -> u64 {
@@ -61,6 +68,10 @@ impl StateMachine for NumberList {
             }
             Command::MarkFailed(node_id) => {
                 self.failed_ids.insert(node_id);
+                log_index
+            }
+            Command::PadSnapshot { byte_count } => {
+                self.padding = vec![1; byte_count].into();
                 log_index
             }
             Command::Add { value, .. } => *self.indexes.entry(value).or_insert_with(|| {
@@ -93,6 +104,7 @@ pub struct Cluster {
     hosts: Hosts<Consensus<NumberList>>,
     pub assume_no_disk_rollback: bool,
     pub padding_bytes: usize,
+    pub snapshot_entry_count: u64,
     /// The request bytes that each node has received from any peer, by operation.
     pub received_bytes: Arc<Mutex<BTreeMap<(usize, String), usize>>>,
     /// Peer operations that no node serves.
@@ -124,6 +136,7 @@ impl Cluster {
             hosts: Hosts::new(simulation, node_count),
             assume_no_disk_rollback: false,
             padding_bytes: 100,
+            snapshot_entry_count: 40,
             received_bytes: Arc::default(),
             refused_operations: Arc::default(),
             acknowledged: Mutex::default(),
@@ -149,7 +162,7 @@ impl Cluster {
             directory: DIRECTORY.into(),
             assume_no_disk_rollback: self.assume_no_disk_rollback,
             tuning: Tuning {
-                snapshot_entry_count: 40,
+                snapshot_entry_count: self.snapshot_entry_count,
                 retained_entry_count: 16,
                 segment_bytes: 8 << 10,
                 archive_scrub_interval: Duration::from_secs(10),
@@ -166,8 +179,9 @@ impl Cluster {
             let consensus = process.run(start).await.expect("no fault is injected during the start")?;
             let (received_bytes, refused_operations) = (self.received_bytes.clone(), self.refused_operations.clone());
             self.network.serve(&get_address(node_id), process, move |mut request| {
-                let operation = request.uri().path().strip_prefix("/peer/consensus/").unwrap().to_owned();
-                if refused_operations.lock().contains(&&*operation) {
+                let operation = request.uri().path().strip_prefix("/peer/consensus/").unwrap();
+                let (exact_operation, operation) = (operation, operation.trim_end_matches("-next").to_owned());
+                if refused_operations.lock().iter().any(|name| [exact_operation, &operation].contains(name)) {
                     *request.uri_mut() = http::Uri::from_static("/peer/refused");
                 }
                 *received_bytes.lock().entry((node_id, operation)).or_default() += request.body().len();
@@ -239,6 +253,12 @@ impl Cluster {
     pub async fn mark_failed(&self, proposer_id: usize, failed_id: u32) {
         let propose = |node: Consensus<NumberList>| async move { node.propose(Command::MarkFailed(failed_id)).await };
         self.call_node(proposer_id, propose).await.unwrap().unwrap();
+    }
+
+    pub async fn pad_snapshot(&self, byte_count: usize) {
+        let propose =
+            |node: Consensus<NumberList>| async move { node.propose(Command::PadSnapshot { byte_count }).await };
+        self.call_node(self.get_leader(), propose).await.unwrap().unwrap();
     }
 
     /// Proposes a new value through `node_id`, and returns whether it was acknowledged.

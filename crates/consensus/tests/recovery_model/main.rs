@@ -6,7 +6,7 @@
 mod protocol;
 mod state;
 
-use protocol::{Action, Protocol, REACHABLE_FLOOR, SAFETY, Weakening};
+use protocol::{Action, CURRENT_READ, Protocol, REACHABLE_FLOOR, SAFETY, Weakening};
 use state::{Membership, State};
 use stateright::{Checker, HasDiscoveries, Model};
 
@@ -21,8 +21,11 @@ const THREE_VOTERS: Protocol = Protocol {
     restart_limit: 2,
     damaged_limit: 1,
     is_poll_atomic: false,
+    has_boot_records: false,
     weakening: None,
 };
+
+const THREE_VOTERS_WITH_RECORDS: Protocol = Protocol { has_boot_records: true, is_poll_atomic: true, ..THREE_VOTERS };
 
 const FIVE_VOTERS: Protocol = Protocol {
     node_count: 5,
@@ -30,6 +33,25 @@ const FIVE_VOTERS: Protocol = Protocol {
     damaged_limit: 2,
     is_poll_atomic: true,
     ..THREE_VOTERS
+};
+
+const FOUR_VOTERS: Protocol = Protocol {
+    node_count: 4,
+    memberships: &[Membership { voter_sets: [0b1111; 2], electable: 0b1111, successors: &[] }],
+    damaged_limit: 2,
+    ..THREE_VOTERS_WITH_RECORDS
+};
+
+/// Node 3 loses its vote and its mark, and nobody replaces it.
+const VOTER_REMOVAL: Protocol = Protocol {
+    node_count: 4,
+    memberships: &[
+        Membership { voter_sets: [0b1111; 2], electable: 0b1111, successors: &[1] },
+        Membership { voter_sets: [0b0111; 2], electable: 0b1111, successors: &[2] },
+        Membership { voter_sets: [0b0111; 2], electable: 0b0111, successors: &[] },
+    ],
+    append_limit: 2,
+    ..THREE_VOTERS_WITH_RECORDS
 };
 
 /// Node 3 replaces node 0, the first leader. Node 3 is marked electable at the start, and the mark can be withdrawn.
@@ -115,6 +137,40 @@ fn five_voters_are_safe_with_two_damaged_disks() {
 fn voter_replacement_is_safe_with_one_damaged_disk() {
     assert_safe(VOTER_REPLACEMENT);
     assert_safe(SINGLE_VOTER_CHANGES);
+}
+
+#[test]
+fn boot_records_are_safe_with_one_damaged_disk() {
+    assert_safe(THREE_VOTERS_WITH_RECORDS);
+    assert_safe(Protocol { has_boot_records: true, ..VOTER_REPLACEMENT });
+}
+
+#[test]
+fn each_rule_of_the_boot_record_prevents_the_loss_of_an_entry() {
+    use Weakening::*;
+    for weakening in [IgnoreRecordedLog, IgnoreRecordedBallot, RecordBelowFloor, KeepOldRecord] {
+        assert_search_finds_violation(THREE_VOTERS_WITH_RECORDS, weakening, SAFETY);
+    }
+}
+
+#[test]
+fn four_voters_are_safe_with_two_damaged_disks() {
+    assert_safe(FOUR_VOTERS);
+}
+
+#[test]
+fn confirmation_by_a_recovering_node_gives_a_stale_read() {
+    assert_search_finds_violation(THREE_VOTERS, Weakening::ConfirmWhileRecovering, CURRENT_READ);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn boot_records_and_the_removal_of_voters_are_safe_within_larger_bounds() {
+    assert_safe(Protocol { is_poll_atomic: false, ..THREE_VOTERS_WITH_RECORDS });
+    assert_safe(Protocol { restart_limit: 3, append_limit: 2, ..THREE_VOTERS_WITH_RECORDS });
+    assert_safe(Protocol { has_boot_records: true, ..FIVE_VOTERS });
+    assert_safe(Protocol { has_boot_records: true, restart_limit: 2, ..VOTER_REPLACEMENT });
+    assert_safe(VOTER_REMOVAL);
 }
 
 #[test]

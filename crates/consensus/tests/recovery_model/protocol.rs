@@ -11,6 +11,7 @@ use crate::state::*;
 pub const SAFETY: &str = "no committed entry is lost";
 pub const BALLOT_UNIQUENESS: &str = "no node campaigns with a ballot that it has already won";
 pub const REACHABLE_FLOOR: &str = "after a power loss of all nodes, a node that has reached the floor can be elected";
+pub const CURRENT_READ: &str = "no quorum confirms a leader's ballot once a higher ballot has won";
 pub const RECOVERY: &str = "an entry commits after every restart has ended";
 
 /// One rule of the protocol that is left out.
@@ -35,6 +36,15 @@ pub enum Weakening {
     IgnoreLearnerLogs,
     VoteBelowFloor,
     CampaignBelowFloor,
+    /// Take any boot record as evidence, whatever the disk holds.
+    IgnoreRecordedLog,
+    IgnoreRecordedBallot,
+    /// Leave a boot record before the log has reached the floor.
+    RecordBelowFloor,
+    /// Keep the record of the first process, as if the later ones ran on another machine.
+    KeepOldRecord,
+    /// Let a node that is recovering confirm a read barrier.
+    ConfirmWhileRecovering,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -48,6 +58,8 @@ pub struct Protocol {
     pub damaged_limit: u32,
     /// Collects all reports of a poll in one step, at the instant between its two rounds. Far fewer states.
     pub is_poll_atomic: bool,
+    /// A restart or a rollback may leave the machine running.
+    pub has_boot_records: bool,
     pub weakening: Option<Weakening>,
 }
 
@@ -81,6 +93,9 @@ pub enum Action {
     ResumeOnFence {
         node: usize,
         ballot: Ballot,
+    },
+    ResumeOnRecord {
+        node: usize,
     },
     StartPoll {
         node: usize,
@@ -160,6 +175,36 @@ impl Protocol {
         state.clear_reached_floor(node);
     }
 
+    /// A reboot needs no action of its own, because a node may always ignore its record.
+    fn get_boot_record(&self, node: &Node) -> Option<(Ballot, LogId)> {
+        let is_written = self.has_boot_records
+            && node.phase == Phase::Running
+            && (node.floor == (0, 0) || self.is_weakened(Weakening::RecordBelowFloor));
+        node.boot_record.or(is_written.then_some((node.ballot, node.log.get_last_log_id())))
+    }
+
+    fn resume_on_record(&self, state: &mut State, node: usize) -> Option<()> {
+        let (Node { ballot, log, .. }, record) = (state.nodes[node], state.nodes[node].boot_record?);
+        let is_match = (record.0 == ballot || self.is_weakened(Weakening::IgnoreRecordedBallot))
+            && (record.1 == log.get_last_log_id() || self.is_weakened(Weakening::IgnoreRecordedLog));
+        is_match.then(|| self.resume_node(state, node, ballot, (0, 0)))
+    }
+
+    /// The rule of a read barrier: the running nodes with no higher ballot than a leader's are a quorum of its voters.
+    fn are_reads_current(&self, state: &State) -> bool {
+        (0..).zip(&state.campaigns).all(|(ballot, campaign)| {
+            let can_confirm = |node: &usize| {
+                (state.nodes[*node].phase == Phase::Running || self.is_weakened(Weakening::ConfirmWhileRecovering))
+                    && state.nodes[*node].ballot <= ballot
+            };
+            let confirmations = (0..self.node_count).filter(can_confirm).map(|node| 1 << node).sum();
+            !(campaign.is_active
+                && campaign.committed_length > 0
+                && self.get_membership(&campaign.log).is_quorum(confirmations)
+                && state.campaigns[ballot as usize + 1..].iter().any(|later| later.has_won))
+        })
+    }
+
     fn restart_node(&self, state: &mut State, node: usize) {
         state.stop_campaign(node);
         state.restart_count += 1;
@@ -168,7 +213,8 @@ impl Protocol {
         } else {
             Phase::Restarted { append_count: state.append_count }
         };
-        state.nodes[node] = Node { phase, floor: (0, 0), ..state.nodes[node] };
+        let boot_record = self.get_boot_record(&state.nodes[node]);
+        state.nodes[node] = Node { phase, floor: (0, 0), boot_record, ..state.nodes[node] };
         for other in &mut state.nodes {
             if let Phase::Polling { reporters, excluded, .. } = &mut other.phase
                 && !self.is_weakened(Weakening::PollOnce)
@@ -294,7 +340,8 @@ impl Protocol {
         if !self.is_weakened(Weakening::KeepOldBallot) {
             state.raise_ballot(node, ballot);
         }
-        state.nodes[node] = Node { phase: Phase::Running, floor, ..state.nodes[node] };
+        let boot_record = state.nodes[node].boot_record.filter(|_| self.is_weakened(Weakening::KeepOldRecord));
+        state.nodes[node] = Node { phase: Phase::Running, floor, boot_record, ..state.nodes[node] };
         state.clear_reached_floor(node);
     }
 
@@ -324,6 +371,9 @@ impl Protocol {
             } else if matches!(phase, Phase::Restarted { .. }) && campaign.committed_length > 0 {
                 actions.push(Action::ResumeOnFence { node, ballot });
             }
+        }
+        if matches!(phase, Phase::Restarted { .. }) && self.has_boot_records {
+            actions.push(Action::ResumeOnRecord { node });
         }
         match phase {
             Phase::Running => {}
@@ -396,6 +446,7 @@ impl Model for Protocol {
             Action::Restart { node } => self.restart_node(&mut state, node),
             Action::RollBack { node, log_length } => self.roll_back_node(&mut state, node, log_length)?,
             Action::ResumeOnFence { node, ballot } => self.resume_on_fence(&mut state, node, ballot)?,
+            Action::ResumeOnRecord { node } => self.resume_on_record(&mut state, node)?,
             Action::StartPoll { node } => self.start_poll(&mut state, node, 1 << node),
             Action::PollAndResume { node, reporters } => {
                 self.start_poll(&mut state, node, reporters);
@@ -416,6 +467,7 @@ impl Model for Protocol {
             Property::always(SAFETY, |_, state: &State| state.is_safe()),
             Property::always(BALLOT_UNIQUENESS, |_, state: &State| !state.has_reused_ballot),
             Property::always(REACHABLE_FLOOR, Self::has_reachable_floor),
+            Property::always(CURRENT_READ, Self::are_reads_current),
             Property::sometimes(RECOVERY, |protocol: &Self, state: &State| {
                 state.restart_count == protocol.restart_limit
                     && state.damaged == 0

@@ -33,8 +33,9 @@ impl Membership {
         self.voter_sets.iter().all(|voters| 2 * (voters & nodes).count_ones() > voters.count_ones())
     }
 
+    /// Half of an even number of voters is no majority either.
     pub fn is_minority(&self, nodes: NodeSet) -> bool {
-        self.voter_sets.iter().all(|voters| 2 * (voters & nodes).count_ones() < voters.count_ones())
+        self.voter_sets.iter().all(|voters| 2 * (voters & nodes).count_ones() <= voters.count_ones())
     }
 }
 
@@ -104,6 +105,8 @@ pub struct Node {
     /// The flushed log. A leader's unflushed entries are in its [`Campaign`].
     pub log: Log,
     pub floor: LogId,
+    /// The ballot and the end of the log in the machine's memory. It has an effect only between two processes.
+    pub boot_record: Option<(Ballot, LogId)>,
 }
 
 /// A candidate's or leader's memory. Votes and acknowledgements stay counted whatever happens to their senders, and

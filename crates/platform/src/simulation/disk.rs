@@ -140,6 +140,8 @@ fn copy_entries(entries: &Entries) -> Entries {
 pub struct SimulatedDisk {
     simulation: Simulation,
     state: Arc<Mutex<DiskState>>,
+    /// The machine's memory, which a wipe or a rollback of the disk leaves alone.
+    boot_records: Mutex<BTreeMap<String, Vec<u8>>>,
 }
 
 /// Counts a step of the current process, and refuses a change by a destructor of one that has ended.
@@ -154,11 +156,12 @@ fn begin_change() -> io::Result<()> {
 
 impl SimulatedDisk {
     pub(super) fn new(simulation: Simulation) -> Self {
-        Self { simulation, state: Arc::default() }
+        Self { simulation, state: Arc::default(), boot_records: Mutex::default() }
     }
 
     /// Independently loses or keeps each unsynced directory change, and loses, tears or keeps each unsynced write.
     pub fn lose_power(&self) {
+        self.boot_records.lock().clear();
         let state = &mut *self.state.lock();
         for change in state.unsynced_changes.drain(..).filter(|_| self.simulation.choose_bool(0.5)) {
             change.apply_to(&mut state.durable);
@@ -249,6 +252,17 @@ impl SimulatedDisk {
 impl FileSystem for SimulatedDisk {
     fn open(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>> {
         self.open_file(path, mode, 1)
+    }
+
+    fn read_boot_record(&self, name: &str) -> Option<Vec<u8>> {
+        self.boot_records.lock().get(name).cloned()
+    }
+
+    fn write_boot_record(&self, name: &str, contents: &[u8]) -> io::Result<()> {
+        if get_current_process().is_none_or(|process| process.is_alive()) {
+            self.boot_records.lock().insert(name.into(), contents.into());
+        }
+        Ok(())
     }
 
     fn open_direct(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>> {

@@ -59,6 +59,8 @@ struct Topology {
     /// The hosts to which each source host cannot connect.
     blocked_connections: BTreeMap<String, BTreeSet<String>>,
     limited_links: BTreeMap<String, LimitedLink>,
+    /// The fixed delay from each source host to each destination host.
+    delays: BTreeMap<String, BTreeMap<String, Duration>>,
     faults: NetworkFaults,
 }
 
@@ -127,6 +129,14 @@ impl SimulatedNetwork {
         self.0.topology.lock().faults = faults;
     }
 
+    /// Adds half of `round_trip` to each message between two hosts.
+    pub fn set_round_trip(&self, first_host: &str, second_host: &str, round_trip: Duration) {
+        let delays = &mut self.0.topology.lock().delays;
+        for (source_host, destination_host) in [(first_host, second_host), (second_host, first_host)] {
+            delays.entry(source_host.into()).or_default().insert(destination_host.into(), round_trip / 2);
+        }
+    }
+
     /// Limits the body bytes that `host` sends and receives together.
     pub fn limit_link(&self, host: &str, bytes_per_second: f64) {
         let link = LimitedLink { bytes_per_second, last_departure: Instant::now() };
@@ -165,6 +175,11 @@ impl SimulatedNetwork {
             || (kind == MessageKind::Request && is_listed(&topology.blocked_connections))
     }
 
+    fn get_delay(&self, source_host: &str, destination_host: &str) -> Duration {
+        let topology = self.0.topology.lock();
+        topology.delays.get(source_host).and_then(|delays| delays.get(destination_host)).copied().unwrap_or_default()
+    }
+
     /// Waits for the transit of one message. Returns false when the sender should see it fail.
     async fn carry_message(
         &self,
@@ -182,7 +197,8 @@ impl SimulatedNetwork {
         }
         let (simulation, faults) = (&self.0.simulation, self.0.topology.lock().faults);
         let is_stalled = simulation.choose_bool(faults.stall_probability);
-        wait_for_delay(simulation.choose_duration(if is_stalled { faults.max_stall } else { faults.max_delay })).await;
+        let random_delay = simulation.choose_duration(if is_stalled { faults.max_stall } else { faults.max_delay });
+        wait_for_delay(self.get_delay(source_host, destination_host) + random_delay).await;
         if simulation.choose_bool(faults.loss_probability) {
             self.wait_for_failure_detection().await;
             return false;
@@ -213,7 +229,7 @@ impl SimulatedNetwork {
             .filter(|(process, _)| process.is_alive())
             .and_then(|(process, handler)| Some((process, Handler::clone(&*handler.upgrade()?))))
         else {
-            sleep(Duration::from_millis(1)).await;
+            sleep(Duration::from_millis(1) + self.get_delay(address.host(), &source_host)).await;
             return drop(reply.send(Err(TransportError::Connect(format!("{address}: connection refused")))));
         };
         let is_cancellable = !reply.is_closed() && self.0.simulation.choose_bool(0.5);

@@ -38,7 +38,7 @@ use utoipa::openapi::{Content, Ref, RefOr, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use self::error::HttpError;
+pub(crate) use self::error::HttpError;
 use crate::node::NodeContext;
 
 #[derive(OpenApi)]
@@ -140,6 +140,7 @@ pub(crate) fn build_router(context: NodeContext) -> Router {
         .fallback(refuse_unknown_endpoint)
         .method_not_allowed_fallback(refuse_unknown_endpoint)
         .layer(from_fn_with_state(context.clone(), accounting::account_request))
+        .layer(from_fn_with_state(context.clone(), crate::shutdown::refuse_during_shutdown))
         .layer(from_fn_with_state(context.clone(), finish_response))
         .with_state(context)
 }

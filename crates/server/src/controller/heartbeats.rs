@@ -105,6 +105,9 @@ impl Controller {
         let Some(health) = health_by_node.get_mut(&node.id) else { return };
         health.is_heartbeat_in_flight = false;
         match result {
+            Ok(report) if report.is_stopping && node.id != self.context.config.node_id => {
+                health.record_refused_connection();
+            }
             Ok(report) => health.record_report(report, sent_at.elapsed(), leader_index, replacement_delay),
             Err(CallError::Transport(TransportError::Connect(_))) => health.record_refused_connection(),
             Err(error) => tracing::debug!(node = node.name, %error, "heartbeat failed"),

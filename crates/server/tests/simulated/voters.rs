@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
+use moefed_protocol::NodeId;
+use moefed_protocol::api::Liveness;
 use moefed_protocol::status::ClusterStatus;
-use moefed_test_cluster::{ClusterOptions, TestCluster, run_with_cluster};
-use tokio::time::sleep;
+use moefed_server::{Node, NodeError};
+use moefed_test_cluster::{ClusterOptions, TestCluster, build_node_config, run_with_cluster, serve_node};
+use tokio::time::{sleep, timeout};
 
 const NODE_COUNT: u32 = 6;
 /// Covers an election, the detection of the failure and the change of the voters.
@@ -72,4 +75,58 @@ fn ledger_survives_a_zone_and_then_any_node_and_restores_the_zone_balance() {
             cluster.wait_for_status("five voters in three zones", is_balanced).await;
         });
     }
+}
+
+async fn restart_service(cluster: &TestCluster, index: u32) -> Node {
+    cluster.crash_node(index as usize);
+    let (spec, mut service) = (cluster.options.create_node_spec(index), None);
+    let start = cluster.start_service(index as usize, async |process, disk, transport| {
+        let config = build_node_config(spec.id, cluster.options.list_node_specs());
+        let node = process.run(Node::start(config, disk, transport)).await.unwrap()?;
+        serve_node(&cluster.network, process, &spec, &node);
+        Ok::<_, NodeError>(service.insert(node).get_api_router())
+    });
+    start.await.unwrap();
+    service.unwrap()
+}
+
+#[test]
+fn rolling_restart_beside_a_dead_node_stalls_no_read_and_needs_no_operator() {
+    run_with_cluster(create_options(), async |cluster| {
+        let mut services = Vec::new();
+        for index in 0..NODE_COUNT {
+            services.push(restart_service(&cluster, index).await);
+        }
+        cluster.wait_until_ready().await;
+        cluster.cut_power([0]);
+        sleep(REPLACEMENT_TIMEOUT).await;
+        for index in 1..NODE_COUNT {
+            let (node, reader) = (cluster.get_node(index), cluster.get_node(index % 5 + 1));
+            let restart_node = async {
+                let service = services[index as usize].clone();
+                node.process.run(async move { service.drain_requests().await }).await.unwrap();
+                assert!(node.call("site-0", "GET /v1/round", ()).await.unwrap_err().code.is_retryable());
+                // The same heartbeat is on its way to the other nodes.
+                sleep(Duration::from_millis(5)).await;
+                let liveness: Liveness = reader.call_json("site-0", "GET /v1/liveness", ()).await.unwrap();
+                assert!(liveness.down_nodes.contains(&NodeId(index)), "{liveness:?}");
+                node.process.crash();
+                sleep(Duration::from_secs(1)).await;
+                cluster.start_node(index).await;
+                verify_ledger_without(&cluster, &[0]).await;
+            };
+            let read_rounds = async {
+                loop {
+                    let read = timeout(Duration::from_millis(100), reader.call("site-0", "GET /v1/round", ()));
+                    read.await.expect("the read has stalled").unwrap();
+                    sleep(Duration::from_millis(20)).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = restart_node => {}
+                () = read_rounds => {}
+            }
+        }
+    });
 }
