@@ -202,7 +202,7 @@ def measure_round(cluster: LocalCluster, site: Any, rounds: Any, patients: Any, 
         "deltas": CALLS["deltas"][-1][1] - CALLS["sums"][-1][1],
         "encoding_and_files": trained_at - CALLS["deltas"][-1][1],
         "upload": submitted_at - trained_at,
-        "unused_reservation": max(0, deadline - CALLS["release"][0][0] - (submitted_at - trained_at)),
+        "unused_reservation": max(0, deadline - CALLS["release"][-1][0] - (submitted_at - trained_at)),
     }
     return {
         "experts": len(receipt.selection.tokens),
