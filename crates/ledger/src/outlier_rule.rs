@@ -4,6 +4,8 @@
 //! - Refused figures count like acknowledged ones, so the reference moves once a third of the other sites agree.
 //! - The arithmetic is IEEE 754's basic operations and the square root, so every node gets the same bits.
 
+use std::cmp::Ordering;
+
 use moefed_protocol::magnitude::{SiteSize, SiteSizes, SubmissionSize, UsualSize};
 use moefed_protocol::{Outlier, OutlierMeasure, Settings, Version};
 
@@ -21,19 +23,42 @@ const KEPT_REFERENCE_COUNT: usize = 16;
 /// After this many rounds without a commit, a site's figures no longer outweigh all the sites that remain.
 const MAX_ABSENT_ROUND_COUNT: u32 = 8;
 
+type Measure = fn(&SubmissionSize) -> f64;
+
+const RMS_MEASURES: [Measure; 2] = [|size| size.rms.into(), |size| size.group_rms.into()];
+const MEASURES: [Measure; 4] = [RMS_MEASURES[0], RMS_MEASURES[1], compute_peer_scale, |size| size.token_count as f64];
+
+fn compare_descending(left: &f64, right: &f64) -> Ordering {
+    right.total_cmp(left)
+}
+
+/// Returns the index of the reference among `value_count` descending values.
+fn find_reference_index(value_count: usize) -> Option<usize> {
+    // Among three peers, one is not enough to agree with a site.
+    (value_count.div_ceil(SITES_PER_AGREEING_SITE) + usize::from(value_count == SITES_PER_AGREEING_SITE)).checked_sub(1)
+}
+
 /// The other sites with which a submission is compared.
 pub(crate) struct Peers(Vec<SiteSize>);
 
 impl Peers {
     /// Selects the sites of the open round and the one before it, or else the most recent ones.
     pub fn select(sizes: &SiteSizes, excluded_site: &str, is_comparable: impl Fn(&SubmissionSize) -> bool) -> Self {
-        let others = sizes.sites.iter().filter(|(site, peer)| *site != excluded_site && is_comparable(&peer.latest));
-        let mut peers = Vec::from_iter(others.map(|(_, peer)| *peer).filter(|peer| peer.age <= 1));
+        let others = sizes.sites.iter().filter(|(site, _)| *site != excluded_site).map(|(_, peer)| peer);
+        let mut peers = Self::select_recent(others, &is_comparable).0;
         if peers.len() < MIN_PEER_COUNT {
             peers.extend(Self::select_absent(sizes, excluded_site, is_comparable).0);
             peers.truncate(MIN_PEER_COUNT);
         }
         Self(peers)
+    }
+
+    /// Selects those of `sites` that committed in the open round or in the one before it.
+    pub fn select_recent<'a>(
+        sites: impl IntoIterator<Item = &'a SiteSize>,
+        is_comparable: impl Fn(&SubmissionSize) -> bool,
+    ) -> Self {
+        Self(sites.into_iter().filter(|peer| peer.age <= 1 && is_comparable(&peer.latest)).copied().collect())
     }
 
     /// Selects the most recent acknowledged sites that committed neither in the open round nor in the one before it.
@@ -55,10 +80,6 @@ impl Peers {
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
-    }
-
-    pub fn are_all_private(&self) -> bool {
-        self.0.iter().all(|peer| peer.latest.has_noise())
     }
 
     /// Raises the RMS figures that were trained below `rate` in proportion. `default_rate` applies to those without a rate.
@@ -85,32 +106,98 @@ impl Peers {
     }
 
     /// Returns the value that a third of the peers reach, or 0 if none has a positive value.
-    fn find_reference(&self, get_value: impl Fn(&SubmissionSize) -> f64) -> f64 {
-        let mut values = Vec::from_iter(self.0.iter().map(|peer| get_value(&peer.latest)).filter(|value| *value > 0.0));
-        // Among three peers, one is not enough to agree with a site.
-        match values.len().div_ceil(SITES_PER_AGREEING_SITE) + usize::from(values.len() == SITES_PER_AGREEING_SITE) {
-            0 => 0.0,
-            rank => *values.select_nth_unstable_by(rank - 1, |left, right| right.total_cmp(left)).1,
-        }
+    fn find_reference(&self, measure: Measure) -> f64 {
+        let mut values = self.list_positive_values(measure);
+        find_reference_index(values.len())
+            .map_or(0.0, |index| *values.select_nth_unstable_by(index, compare_descending).1)
+    }
+
+    fn list_positive_values(&self, measure: Measure) -> Vec<f64> {
+        self.0.iter().map(|peer| measure(&peer.latest)).filter(|value| *value > 0.0).collect()
     }
 
     pub fn find_rms_references(&self) -> [f64; 2] {
-        [0, 1].map(|index| self.find_reference(|size| list_rms_values(size)[index]))
+        RMS_MEASURES.map(|measure| self.find_reference(measure))
+    }
+
+    fn iterate_acknowledged_counts(&self) -> impl Iterator<Item = u64> {
+        self.0.iter().filter(|peer| peer.is_acknowledged).map(|peer| peer.latest.token_count)
+    }
+
+    fn list_kinds(&self) -> [bool; 2] {
+        [false, true].map(|has_noise| self.0.iter().any(|peer| peer.latest.has_noise() == has_noise))
+    }
+
+    pub fn compute_references(&self) -> References {
+        let values = MEASURES.map(|measure| self.find_reference(measure));
+        References::new(self.list_kinds(), values, self.iterate_acknowledged_counts().max())
+    }
+}
+
+/// Peers of one kind in sorted order, so that the references without any one of them take constant time.
+pub(crate) struct RankedPeers {
+    kinds: [bool; 2],
+    peer_count: usize,
+    /// For each of [`MEASURES`], the positive values in descending order.
+    values: [Vec<f64>; 4],
+    /// In descending order.
+    acknowledged_counts: Vec<u64>,
+}
+
+/// Returns the element at `index` of the descending `values` without one that equals `excluded`, which must exist.
+fn get_without<T: Copy + PartialOrd>(values: &[T], index: usize, excluded: Option<T>) -> Option<T> {
+    let is_shifted = excluded.is_some_and(|excluded| values.get(index).is_some_and(|value| *value <= excluded));
+    values.get(index + usize::from(is_shifted)).copied()
+}
+
+impl RankedPeers {
+    pub fn new(peers: &Peers) -> Self {
+        let mut values = MEASURES.map(|measure| peers.list_positive_values(measure));
+        values.iter_mut().for_each(|values| values.sort_unstable_by(compare_descending));
+        let mut acknowledged_counts = Vec::from_iter(peers.iterate_acknowledged_counts());
+        acknowledged_counts.sort_unstable_by_key(|count| std::cmp::Reverse(*count));
+        Self { kinds: peers.list_kinds(), peer_count: peers.0.len(), values, acknowledged_counts }
+    }
+
+    /// `excluded` has at most one of the peers. Returns `None` if so few remain that [`Peers::select`] would add others.
+    pub fn compute_references_without(&self, excluded: &Peers) -> Option<References> {
+        let find_reference = |index: usize| {
+            let (values, own_value) = (&self.values[index], excluded.list_positive_values(MEASURES[index]).pop());
+            let index = find_reference_index(values.len() - usize::from(own_value.is_some()));
+            index.and_then(|index| get_without(values, index, own_value)).unwrap_or(0.0)
+        };
+        let max_count = get_without(&self.acknowledged_counts, 0, excluded.iterate_acknowledged_counts().next());
+        (self.peer_count - excluded.0.len() >= MIN_PEER_COUNT)
+            .then(|| References::new(self.kinds, std::array::from_fn(find_reference), max_count))
+    }
+}
+
+/// All that the comparison needs of some peers.
+#[derive(Debug, PartialEq)]
+pub(crate) struct References {
+    /// Whether there are peers without noise, and with it.
+    kinds: [bool; 2],
+    rms: [f64; 2],
+    scale: f64,
+    pub token_count: f64,
+}
+
+impl References {
+    /// Honest counts are far more uneven than honest deltas, so one acknowledged peer suffices for the count.
+    fn new(kinds: [bool; 2], [rms, group_rms, scale, count]: [f64; 4], max_acknowledged_count: Option<u64>) -> Self {
+        let token_count = round_count(max_acknowledged_count.unwrap_or(0).max(count as u64)) as f64;
+        Self { kinds, rms: [rms, group_rms], scale, token_count }
+    }
+
+    pub fn are_all_private(&self) -> bool {
+        !self.kinds[0]
     }
 
     /// Returns the RMS references, raised as far as the site's data or noise exceeds that of the peers.
     pub fn scale_rms_references(&self, size: &SubmissionSize) -> [f64; 2] {
-        let is_same_kind = self.0.iter().all(|peer| peer.latest.has_noise() == size.has_noise());
-        let reference_scale = self.find_reference(compute_peer_scale);
-        let ratio = if is_same_kind && reference_scale > 0.0 { compute_scale(size) / reference_scale } else { 1.0 };
-        self.find_rms_references().map(|reference| reference * ratio.max(1.0))
-    }
-
-    /// Honest counts are far more uneven than honest deltas, so one acknowledged peer suffices.
-    pub fn find_count_reference(&self) -> f64 {
-        let acknowledged_counts = self.0.iter().filter(|peer| peer.is_acknowledged).map(|peer| peer.latest.token_count);
-        round_count(acknowledged_counts.fold(self.find_reference(|size| size.token_count as f64) as u64, u64::max))
-            as f64
+        let is_same_kind = !self.kinds[usize::from(!size.has_noise())];
+        let ratio = if is_same_kind && self.scale > 0.0 { compute_scale(size) / self.scale } else { 1.0 };
+        self.rms.map(|reference| reference * ratio.max(1.0))
     }
 
     /// `usual` is that of the submitting site. The two minimums apply to the references that the peers have.
@@ -127,11 +214,7 @@ impl Peers {
         });
         let raise_reference = |reference: f64, minimum| if reference > 0.0 { reference.max(minimum) } else { 0.0 };
         let [rms, group_rms] = self.scale_rms_references(size).map(|it| raise_reference(it * share, min_rms));
-        compare_with_references(
-            size,
-            [raise_reference(self.find_count_reference(), min_count), rms, group_rms],
-            settings,
-        )
+        compare_with_references(size, [raise_reference(self.token_count, min_count), rms, group_rms], settings)
     }
 }
 
@@ -151,10 +234,6 @@ pub(crate) fn compare_with_references(
     // A factor of 0 disables its check. A reference of 0 would refuse every submission that changes the model.
     .find(|(_, value, reference, factor)| factor * reference > 0.0 && *value > factor * reference)
     .map(|(measure, value, reference, factor)| Outlier { measure, value, reference, factor })
-}
-
-fn list_rms_values(size: &SubmissionSize) -> [f64; 2] {
-    [size.rms.into(), size.group_rms.into()]
 }
 
 /// Returns a number to which an honest RMS is roughly proportional: the noise, or the square root of the steps.
@@ -205,7 +284,7 @@ pub(crate) fn record_close(sizes: &mut SiteSizes, round: Version) {
     for site in sizes.sites.values_mut() {
         if site.age == 0 && site.is_acknowledged {
             let (class, scale) = (usize::from(site.latest.has_noise()), compute_scale(&site.latest));
-            let ratios = list_rms_values(&site.latest).into_iter().zip(references[class]).map(|(own, all)| own / all);
+            let ratios = RMS_MEASURES.iter().zip(references[class]).map(|(measure, all)| measure(&site.latest) / all);
             let share = ratios.fold(0.0, f64::max) / (scale / reference_scales[class]).max(1.0);
             // One short or deferred round of training must not lock a site out of its usual size.
             let min_share = site.usual.map_or(0.0, |usual| usual.share / 2.0).max(MIN_USUAL_SHARE);
@@ -250,5 +329,51 @@ pub(crate) fn record_revert(sizes: &mut SiteSizes, target: Version) {
             let scaled_rate = learning_rate.map_or(0.0, |rate| rate * f64::from(latest.rms / previous_rms));
             *learning_rate = reference_rate.map(|rate| rate.max(scaled_rate));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use moefed_protocol::Hash;
+
+    use super::*;
+
+    /// Few distinct values, so that ties and zeros are common.
+    fn generate_sizes(seed: u64, site_count: u64) -> SiteSizes {
+        let generate_site = |index: u64| {
+            let draws = Hash::compute(&(seed << 32 | index).to_le_bytes()).0;
+            let [rms, group_rms, deviation] = [0, 1, 2].map(|index| f32::from(draws[index] % 5));
+            let (token_count, noise_deviation) = (u64::from(draws[3] % 7) * 137, (draws[4] < 128).then_some(deviation));
+            let size = SiteSize {
+                latest: SubmissionSize { token_count, rms, group_rms, noise_deviation },
+                is_acknowledged: draws[5] < 200,
+                age: (draws[6] % 3).into(),
+                has_earlier_round: true,
+                usual: None,
+                learning_rate: (draws[7] < 200).then_some(f64::from(1 + draws[7] % 3)),
+            };
+            (format!("site-{index}"), size)
+        };
+        SiteSizes { sites: (0..site_count).map(generate_site).collect(), ..SiteSizes::default() }
+    }
+
+    #[test]
+    fn ranked_peers_give_the_references_of_each_sites_own_selection() {
+        let mut compared_count = 0;
+        for (seed, has_noise) in (0..1000).map(|seed| (seed, seed % 2 == 0)) {
+            let (sizes, is_comparable) =
+                (generate_sizes(seed, seed % 41), |it: &SubmissionSize| it.has_noise() == has_noise);
+            let ranked =
+                RankedPeers::new(&Peers::select_recent(sizes.sites.values(), is_comparable).scale_to_rate(2.0, 1.0));
+            for (site, size) in &sizes.sites {
+                let excluded = Peers::select_recent([size], is_comparable).scale_to_rate(2.0, 1.0);
+                if let Some(references) = ranked.compute_references_without(&excluded) {
+                    let peers = Peers::select(&sizes, site, is_comparable).scale_to_rate(2.0, 1.0);
+                    assert_eq!(references, peers.compute_references(), "{site} in seed {seed}");
+                    compared_count += 1;
+                }
+            }
+        }
+        assert!(compared_count > 10_000);
     }
 }

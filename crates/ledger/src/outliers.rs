@@ -11,7 +11,8 @@ use moefed_protocol::{FeatureLevel, ManifestSummary, Outlier, Settings, Version}
 
 use crate::Ledger;
 use crate::outlier_rule::{
-    Peers, record_close, record_revert, record_submission, remove_departed_sites, restore_references,
+    Peers, RankedPeers, References, record_close, record_revert, record_submission, remove_departed_sites,
+    restore_references,
 };
 use crate::training_configs::find_learning_rate;
 
@@ -35,6 +36,14 @@ const MIN_PRIVATE_COUNT_REFERENCE: f64 = 1e4;
 pub(crate) struct Training {
     base_version: Version,
     declared_rate: Option<f64>,
+}
+
+/// Takes the result of [`Ledger::find_scaling_rates`].
+fn scale_peers(peers: Peers, rates: Option<[f64; 2]>) -> Peers {
+    match rates {
+        Some([rate, oldest_rate]) => peers.scale_to_rate(rate, oldest_rate),
+        None => peers,
+    }
 }
 
 impl Ledger {
@@ -72,14 +81,16 @@ impl Ledger {
             })
             || self.is_usual_at_continued_rate(site, training.base_version, size);
         let compare_size = |peers| {
-            self.compare_with_peers(&self.scale_peers(peers, training, size, may_continue_rate), size, usual, 0.0)
+            let rates = self.find_scaling_rates(training, size, may_continue_rate);
+            self.compare_with_peers(&scale_peers(peers, rates).compute_references(), size, usual, 0.0)
         };
         if let Break(outlier) = self.judge_submission(site, is_same_kind, compare_size) {
             return outlier;
         }
         if let Some(max_noise) = self.find_max_credited_noise() {
             // The two kinds of training take steps of unrelated sizes.
-            let compare_size = |peers| self.compare_with_peers(&peers, size, None, max_noise.into());
+            let compare_size =
+                |peers: Peers| self.compare_with_peers(&peers.compute_references(), size, None, max_noise.into());
             if let Break(outlier) = self.judge_submission(site, |_| true, compare_size) {
                 return outlier;
             }
@@ -147,28 +158,23 @@ impl Ledger {
         self.iterate_learning_rates(Version(0)).next()
     }
 
-    /// Scales the peers of a submission without noise to the highest `learning_rate` of a retained round since its
-    /// `base_version`. The operator may have withdrawn one of `initial_rates` as harmful, so such a rate counts only if
-    /// the round of `base_version` had it throughout and merged submissions, and `may_continue_rate` is set. A declared rate
-    /// can only lower the result.
-    fn scale_peers(
+    /// Returns the rate to which the peers of a submission without noise are scaled, with the oldest rate. The first is the
+    /// highest `learning_rate` of a retained round since its `base_version`. The operator may have withdrawn one of
+    /// `initial_rates` as harmful, so such a rate counts only if the round of `base_version` had it throughout and merged
+    /// submissions, and `may_continue_rate` is set. A declared rate can only lower the result.
+    fn find_scaling_rates(
         &self,
-        peers: Peers,
         Training { base_version, declared_rate }: Training,
         size: &SubmissionSize,
         may_continue_rate: bool,
-    ) -> Peers {
+    ) -> Option<[f64; 2]> {
         let rounds = self.rounds.range(base_version.get_next()..);
         let rates = rounds.filter_map(|(_, round)| find_learning_rate(&round.training_config));
         let max_rate = rates
             .reduce(f64::max)
             .map(|rate| rate.max(self.find_continued_rate(base_version).filter(|_| may_continue_rate).unwrap_or(0.0)));
-        match max_rate.zip(self.find_oldest_rate()) {
-            Some((max_rate, oldest_rate)) if !size.has_noise() => {
-                peers.scale_to_rate(declared_rate.map_or(max_rate, |rate| rate.min(max_rate)), oldest_rate)
-            }
-            _ => peers,
-        }
+        let (max_rate, oldest_rate) = max_rate.zip(self.find_oldest_rate()).filter(|_| !size.has_noise())?;
+        Some([declared_rate.map_or(max_rate, |rate| rate.min(max_rate)), oldest_rate])
     }
 
     /// Returns the lowest `learning_rate` from the start of `round` to that of the next, if `round` has submissions.
@@ -183,7 +189,7 @@ impl Ledger {
     fn is_usual_at_continued_rate(&self, site: &str, base_version: Version, size: &SubmissionSize) -> bool {
         self.find_continued_rate(base_version).zip(self.find_oldest_rate()).is_some_and(|(rate, oldest_rate)| {
             let peers = Peers::select(&self.site_sizes, site, |other| !other.has_noise());
-            let references = peers.scale_to_rate(rate, oldest_rate).scale_rms_references(size);
+            let references = peers.scale_to_rate(rate, oldest_rate).compute_references().scale_rms_references(size);
             let [max_rms, max_group_rms] = references.map(|reference| MAX_UNCHANGED_RMS_RATIO * reference as f32);
             size.rms <= max_rms && size.group_rms <= max_group_rms
         })
@@ -227,7 +233,7 @@ impl Ledger {
 
     fn compare_with_peers(
         &self,
-        peers: &Peers,
+        peers: &References,
         size: &SubmissionSize,
         usual: Option<UsualSize>,
         min_rms: f64,
@@ -236,7 +242,7 @@ impl Ledger {
         let mut min_references = [0.0; 2];
         if self.feature_level >= FeatureLevel::V4 {
             let min_count = match peers.are_all_private() {
-                true if peers.find_count_reference() < MIN_MEASURED_TOKEN_COUNT => f64::INFINITY,
+                true if peers.token_count < MIN_MEASURED_TOKEN_COUNT => f64::INFINITY,
                 true => MIN_PRIVATE_COUNT_REFERENCE,
                 false => 0.0,
             };
@@ -271,15 +277,22 @@ impl Ledger {
             return;
         }
         let (round, state) = (self.open_round, &self.rounds[&self.open_round]);
+        let mut rankings = BTreeMap::new();
         let outliers = BTreeMap::from_iter(state.submissions.iter().filter_map(|id| {
             let (record, sizes) = (&self.submissions[id], &self.site_sizes);
             let (site, size) = (&record.manifest.site, SubmissionSize::new(&record.manifest, record.magnitude));
-            let mut peers = Peers::select(sizes, site, |other| other.has_noise() == size.has_noise());
-            if peers.is_empty() {
-                peers = Peers::select(sizes, site, |_| true);
-            }
             // The commit has replaced the site's previous RMS.
-            let peers = self.scale_peers(peers, self.describe_training(&record.manifest), &size, true);
+            let rates = self.find_scaling_rates(self.describe_training(&record.manifest), &size, true);
+            let is_same_kind = |other: &SubmissionSize| other.has_noise() == size.has_noise();
+            let rank_peers =
+                || RankedPeers::new(&scale_peers(Peers::select_recent(sizes.sites.values(), is_same_kind), rates));
+            let ranking =
+                rankings.entry((size.has_noise(), rates.map(|it| it.map(f64::to_bits)))).or_insert_with(rank_peers);
+            let own_size = scale_peers(Peers::select_recent(sizes.sites.get(site), is_same_kind), rates);
+            let peers = ranking.compute_references_without(&own_size).unwrap_or_else(|| {
+                let peers = Some(Peers::select(sizes, site, is_same_kind)).filter(|peers| !peers.is_empty());
+                scale_peers(peers.unwrap_or_else(|| Peers::select(sizes, site, |_| true)), rates).compute_references()
+            });
             let outlier = self.compare_with_peers(&peers, &size, None, 0.0)?;
             (outlier.value > outlier.factor * self.limit_declared_noise(&size).noise_deviation.map_or(0.0, f64::from))
                 .then(|| (site.clone(), outlier))
