@@ -18,6 +18,7 @@ mod feature_level;
 mod invariants;
 mod legacy_releases;
 mod manifests;
+mod merged_noise;
 mod metric_records;
 mod nodes;
 mod outlier_rule;
@@ -45,6 +46,7 @@ mod voters;
 
 pub use automatic_reservations::SMALL_SITE_FACTOR;
 pub use command::{Command, Operation, Outcome, Response};
+pub use merged_noise::NoiseEstimator;
 pub use nodes::{NodeRecord, NodeState};
 pub use participation::MAX_REFUSALS_PER_ROUND;
 pub use receipts::{BaseHistory, MAX_REFUSALS_PER_BASE, MAX_UNKNOWN_BASE_COUNT, SubmissionLookup};

@@ -1,8 +1,11 @@
 //! Responses whose size is proportional to the model, encoded once for all sites.
 
+use std::sync::Arc;
+
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use http::header::CONTENT_TYPE;
+use moefed_ledger::NoiseEstimator;
 use parking_lot::Mutex;
 use serde::Serialize;
 
@@ -10,6 +13,7 @@ use serde::Serialize;
 pub(crate) struct ResponseCache {
     pub cluster: CachedJson,
     pub layout: CachedJson,
+    pub noise_estimator: tokio::sync::Mutex<Option<Arc<NoiseEstimator>>>,
     pub layout_hash: std::sync::OnceLock<moefed_protocol::Hash>,
 }
 

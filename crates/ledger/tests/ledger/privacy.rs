@@ -2,13 +2,18 @@
 
 use std::sync::Arc;
 
-use moefed_ledger::Operation;
+use moefed_ledger::{Ledger, NoiseEstimator, Operation};
 use moefed_protocol::admin::{AdminAction, Role};
 use moefed_protocol::instructions::Reservation;
-use moefed_protocol::privacy::{DeclaredNoise, NoisySum, PrivacyDeclaration, PrivacyMode, SitePrivacy};
+use moefed_protocol::privacy::{DeclaredNoise, MergedNoise, NoisySum, PrivacyDeclaration, PrivacyMode, SitePrivacy};
 use moefed_protocol::{ErrorCode, ExpertIndex, FeatureLevel, Hash, Manifest, TokenCounts, Version};
 
-use crate::harness::{Harness, assert_error, create_account};
+use crate::harness::{Harness, assert_error, create_account, create_genesis};
+
+pub fn estimate_merged_noise(ledger: &Ledger, site: &str) -> MergedNoise {
+    let query = ledger.create_noise_query(site, FeatureLevel::LATEST);
+    NoiseEstimator::new(ledger.copy_private_steps()).estimate_merged_noise(&query)
+}
 
 #[test]
 fn lost_rolled_back_and_copied_records_of_charges_are_refused() {
@@ -51,7 +56,7 @@ fn estimate_deviation(patient_counts: &[u32], remaining_steps: u32) -> f32 {
     harness.close_round().unwrap();
     harness.apply(harness.create_publication(moefed_protocol::Version(1))).unwrap();
     let site = harness.create_manifest(0, 1).site.clone();
-    harness.ledger.estimate_merged_noise(&site, moefed_protocol::FeatureLevel::LATEST).experts[&ExpertIndex(0)]
+    estimate_merged_noise(&harness.ledger, &site).experts[&ExpertIndex(0)]
 }
 
 #[test]
@@ -99,7 +104,7 @@ fn publish_steps(harness: &mut Harness, sums: &[(&[f32], f32)]) {
 }
 
 fn get_pooled_errors(harness: &Harness, site: usize) -> Option<NoisySum> {
-    harness.ledger.estimate_merged_noise(&format!("site-{site}"), FeatureLevel::LATEST).statistics.remove("errors")
+    estimate_merged_noise(&harness.ledger, &format!("site-{site}")).statistics.remove("errors")
 }
 
 #[test]
@@ -162,4 +167,44 @@ fn no_submission_is_expected_once_every_site_has_ended_its_campaign() {
         harness.close_round().unwrap();
         assert_eq!(harness.ledger.expects_submissions(), is_expected);
     }
+}
+
+#[test]
+fn noise_estimator_outlasts_one_new_step_in_32_sites_but_no_publication() {
+    let mut genesis = create_genesis(5, 0, 2);
+    genesis.accounts.extend((4..64).map(|index| create_account(&format!("site-{index}"), Role::Site)));
+    let mut harness = Harness::from_genesis(genesis);
+    let commit_step = |harness: &mut Harness, site: usize| {
+        let statistics = [("errors".into(), NoisySum { values: vec![site as f32], deviation: 1.0 })].into();
+        let noise = DeclaredNoise {
+            gradient_deviation: 1.0,
+            delta_deviation: 1.0,
+            max_epsilon: 1.0,
+            remaining_steps: 9,
+            statistics,
+        };
+        let privacy = Some(PrivacyDeclaration { mode: PrivacyMode::Differential, noise: Some(noise) });
+        let base_version = harness.ledger.get_latest_version().0;
+        let manifest = Arc::new(Manifest { privacy, ..Manifest::clone(&harness.create_manifest(site, base_version)) });
+        harness.begin(&manifest).unwrap();
+        harness.commit(&manifest).unwrap();
+    };
+    for site in 0..64 {
+        let estimator = NoiseEstimator::new(harness.ledger.copy_private_steps());
+        commit_step(&mut harness, site);
+        assert_eq!(estimator.is_current(&harness.ledger), site + 1 >= 32, "site {site}");
+    }
+    harness.close_round().unwrap();
+    let estimator = NoiseEstimator::new(harness.ledger.copy_private_steps());
+    harness.publish_round();
+    assert!(!estimator.is_current(&harness.ledger));
+
+    let estimator = NoiseEstimator::new(harness.ledger.copy_private_steps());
+    let currencies = [0, 1, 2].map(|site| {
+        commit_step(&mut harness, site);
+        estimator.is_current(&harness.ledger)
+    });
+    assert_eq!(currencies, [true, true, false]);
+    let noise = estimator.estimate_merged_noise(&harness.ledger.create_noise_query("site-0", FeatureLevel::LATEST));
+    assert_eq!((noise.shared, &noise.statistics["errors"].values[..]), (Some(1.0 / 8.0), &[63.0 * 32.0][..]));
 }

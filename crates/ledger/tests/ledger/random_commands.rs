@@ -293,7 +293,7 @@ fn check_state(ledger: &Ledger) {
     }
     assert!(ledger.get_pending_count() >= ledger.list_evictable_submissions().len());
     assert!(ledger.list_releasable_versions().is_disjoint(ledger.get_pinned_versions()));
-    assert!(ledger.estimate_merged_noise("site-0", FeatureLevel::LATEST).shared.is_none_or(f32::is_finite));
+    assert!(crate::privacy::estimate_merged_noise(ledger, "site-0").shared.is_none_or(f32::is_finite));
 }
 
 #[test]

@@ -1,9 +1,12 @@
 //! The cluster as the witness of a site's charges to its patients' budgets.
 
+use std::sync::Arc;
+
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
-use moefed_ledger::Operation;
+use moefed_ledger::{Ledger, NoiseEstimator, Operation};
+use moefed_platform::process::run_sized_compute;
 use moefed_protocol::privacy::{MergedNoise, SitePrivacy};
 
 use super::authentication::{Caller, Site};
@@ -33,5 +36,16 @@ pub(super) async fn witness_charges(
         .credential
         .propose_operation(&context, Operation::WitnessCharges { site: caller.name.to_string(), privacy })
         .await?;
-    Ok(Json(context.ledger.read(|ledger| ledger.estimate_merged_noise(&caller.name, caller.feature_level))))
+    let query = context.ledger.read(|ledger| ledger.create_noise_query(&caller.name, caller.feature_level));
+    Ok(Json(load_noise_estimator(&context).await.estimate_merged_noise(&query)))
+}
+
+async fn load_noise_estimator(context: &NodeContext) -> Arc<NoiseEstimator> {
+    let mut cached = context.responses.noise_estimator.lock().await;
+    if let Some(estimator) = cached.as_ref().filter(|it| context.ledger.read(|ledger| it.is_current(ledger))) {
+        return estimator.clone();
+    }
+    let steps = context.ledger.read(Ledger::copy_private_steps);
+    let estimator = run_sized_compute(steps.count_bytes(), || NoiseEstimator::new(steps)).await;
+    cached.insert(estimator.into()).clone()
 }
