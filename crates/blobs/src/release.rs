@@ -23,11 +23,16 @@ pub async fn run_release(replica: &Replica, prepare_removal: impl Fn(&BlobKey) -
         let (next_release, revisions) =
             (catalog.watch_releases(), Some((catalog.get_revision(), store.get_revision())));
         if std::mem::replace(&mut settled_revisions, revisions) != revisions {
-            for keys in [store.list_keys(), store.list_damaged_keys()].concat().chunks(KEYS_PER_CATALOG_READ) {
-                catalog.visit_released_keys(node, keys, &mut |key| match prepare_removal(key) {
-                    true => store.remove(key),
-                    false => settled_revisions = None,
-                });
+            let mut keys = store.iterate_keys(BlobKey::MIN).chain(store.list_damaged_keys()).peekable();
+            while keys.peek().is_some() {
+                catalog.visit_released_keys(
+                    node,
+                    &Vec::from_iter(keys.by_ref().take(KEYS_PER_CATALOG_READ)),
+                    &mut |key| match prepare_removal(key) {
+                        true => store.remove(key),
+                        false => settled_revisions = None,
+                    },
+                );
                 tokio::task::yield_now().await;
             }
         }

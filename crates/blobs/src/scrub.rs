@@ -31,11 +31,9 @@ pub struct Scrubber {
 }
 
 /// Weights come first because they live longest: an unused expert's are never rewritten.
-fn list_durable_keys(store: &Store) -> Vec<BlobKey> {
-    let mut keys = store.list_keys();
-    keys.retain(|key| !matches!(key, BlobKey::Download { .. }));
-    keys.sort_by_key(|key| matches!(key, BlobKey::Chunk { .. }));
-    keys
+fn iterate_durable_keys(store: &Store) -> impl Iterator<Item = BlobKey> + use<> {
+    let weights = store.iterate_keys(BlobKey::MIN_WEIGHTS).take_while(|key| matches!(key, BlobKey::Weights { .. }));
+    weights.chain(store.iterate_keys(BlobKey::MIN).take_while(|key| matches!(key, BlobKey::Chunk { .. })))
 }
 
 /// Returns the keys of the latest version and of unpublished submissions, and then the others.
@@ -53,7 +51,7 @@ fn partition_keys(keys: Vec<BlobKey>, expected: &ExpectedBlobs) -> (Vec<BlobKey>
 impl Scrubber {
     /// With a rate of zero, only damaged blobs are read.
     pub fn new(store: Store, bytes_per_second: u64) -> Self {
-        let unverified_count = if bytes_per_second == 0 { 0 } else { store.list_keys().len() as u64 };
+        let unverified_count = if bytes_per_second == 0 { 0 } else { store.iterate_keys(BlobKey::MIN).count() as u64 };
         Self { store, bytes_per_second, unverified_count: unverified_count.into(), history_count: 0.into() }
     }
 
@@ -86,7 +84,7 @@ impl Scrubber {
     }
 
     async fn run_passes(&self, expected: impl Future<Output = ExpectedBlobs>) {
-        let keys = list_durable_keys(&self.store);
+        let keys = Vec::from_iter(iterate_durable_keys(&self.store));
         let (urgent_keys, history_keys) = partition_keys(keys, &expected.await);
         self.unverified_count.store((urgent_keys.len() + history_keys.len()) as u64, Ordering::Relaxed);
         self.history_count.store(history_keys.len() as u64, Ordering::Relaxed);
@@ -94,7 +92,7 @@ impl Scrubber {
         self.verify_initial_blobs(history_keys).await;
         loop {
             sleep(PAUSE_BETWEEN_PASSES).await;
-            for key in list_durable_keys(&self.store) {
+            for key in iterate_durable_keys(&self.store) {
                 let length = self.store.verify_blob(&key).await.unwrap_or(0).max(MIN_READ_BYTES);
                 sleep(Duration::from_secs_f64(length as f64 / self.bytes_per_second as f64)).await;
             }

@@ -9,7 +9,7 @@ use moefed_protocol::NodeId;
 use moefed_rpc::Rpc;
 
 /// The largest encoded command.
-pub const MAX_COMMAND_BYTES: usize = 32 << 20;
+pub const MAX_COMMAND_BYTES: usize = 128 << 20;
 /// The payload at which a batch of log entries, a snapshot page or an archive page ends.
 pub(crate) const PAGE_BYTES: usize = 512 << 10;
 /// The largest request body that a peer sends.

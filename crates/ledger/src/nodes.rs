@@ -3,6 +3,8 @@
 //! A stripe has at most one move at a time, and every change to a stripe gives it a new epoch. A node leaves the
 //! ledger only when it holds no stripe, and its id is never used again.
 
+use std::sync::Arc;
+
 use moefed_protocol::limits::validate_name;
 use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, NodeId, NodeSpec, StripeIndex, is_default, quote_excerpt};
 use serde::{Deserialize, Serialize};
@@ -160,9 +162,9 @@ impl Ledger {
         }
         self.placement.epoch += 1;
         for (stripe, replica_move) in plan.changes {
-            let stripe = &mut self.placement.stripes[stripe.to_usize()];
+            let stripe = self.placement.get_stripe_mut(stripe);
             stripe.replica_move = replica_move;
-            stripe.epoch = self.placement.epoch;
+            stripe.epoch = plan.placement_epoch + 1;
         }
         self.remove_empty_nodes();
         Ok(Outcome::Applied)
@@ -176,9 +178,9 @@ impl Ledger {
         self.placement.epoch += 1;
         for (substitution, stripes) in &plan.changes {
             for stripe in stripes {
-                let stripe = &mut self.placement.stripes[stripe.to_usize()];
+                let stripe = self.placement.get_stripe_mut(*stripe);
                 substitution.apply_to(stripe);
-                stripe.epoch = self.placement.epoch;
+                stripe.epoch = plan.placement_epoch + 1;
             }
         }
         self.remove_empty_nodes();
@@ -188,7 +190,9 @@ impl Ledger {
     pub(crate) fn complete_moves(&mut self, moves: &[(StripeIndex, u64)]) -> Response {
         let next_epoch = self.placement.epoch + 1;
         for (stripe, move_epoch) in moves {
-            let stripe = self.placement.stripes.get_mut(stripe.to_usize()).filter(|stripe| stripe.epoch == *move_epoch);
+            let stripe = Arc::make_mut(&mut self.placement.stripes)
+                .get_mut(stripe.to_usize())
+                .filter(|stripe| stripe.epoch == *move_epoch);
             if let Some(stripe) = stripe.filter(|stripe| stripe.replica_move.is_some() || stripe.has_any_substitutes())
             {
                 stripe.complete_transition();

@@ -26,7 +26,7 @@ pub fn compute_initial_placement<'a>(nodes: impl Iterator<Item = &'a NodeSpec>, 
         .collect();
     ranked_nodes.sort_by_key(|(rank_in_zone, spec)| (*rank_in_zone, &spec.zone, spec.id));
     let mut ring: Vec<_> = ranked_nodes.into_iter().map(|(_, spec)| RingEntry { spec, leader_count: 0 }).collect();
-    Placement { epoch: 0, stripes: (0..stripe_count).map(|_| assign_replicas(&mut ring)).collect() }
+    Placement { epoch: 0, stripes: Vec::from_iter((0..stripe_count).map(|_| assign_replicas(&mut ring))).into() }
 }
 
 fn assign_replicas(ring: &mut Vec<RingEntry>) -> StripePlacement {

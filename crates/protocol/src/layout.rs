@@ -251,7 +251,7 @@ fn append_stripes(
     let mut spans = spans.into_iter().filter(|span| !span.words.is_empty()).peekable();
     for index in 0..stripe_count {
         let parameter_count = (word_count * (index + 1) / stripe_count - word_count * index / stripe_count) as usize;
-        let mut slices = Vec::new();
+        let mut slices = Vec::with_capacity(1);
         let mut position = 0;
         while position < parameter_count {
             let span = spans.peek_mut().expect("the spans hold word_count words");

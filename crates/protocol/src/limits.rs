@@ -8,7 +8,11 @@ pub const MAX_ABS_DELTA: f32 = 1024.0;
 pub const MAX_ABS_STATISTIC_DELTA: f32 = (1u64 << 36) as f32;
 pub const MAX_EXPERT_COUNT: u32 = 65_536;
 pub const MAX_TENSOR_COUNT: usize = 262_144;
-pub const MAX_STRIPE_COUNT: usize = 262_144;
+/// A stripe index takes 21 of its 32 bits, which leaves the store's keys room for 2,048 studies. The hashes of one
+/// version take 71 MB in a ledger entry, and 141 MB in JSON.
+pub const MAX_STRIPE_COUNT: usize = 1 << 21;
+/// The limit below feature level 5.
+pub const MAX_LEVEL_4_STRIPE_COUNT: usize = 1 << 18;
 pub const MAX_STRIPE_BYTES: u32 = 4 << 20;
 /// Limit on a JSON request body, other than the one that creates a cluster. A manifest may also have up to
 /// [`crate::ModelLayout::estimate_manifest_bytes`].
@@ -17,7 +21,7 @@ pub const MAX_REQUEST_BYTES: usize = 4 << 20;
 pub const MAX_BATCHED_CHUNK_BYTES: usize = 40 << 10;
 /// The chunks in one request of a site.
 pub const MAX_BATCHED_CHUNK_COUNT: usize = 8;
-pub const MAX_GENESIS_BYTES: usize = 64 << 20;
+pub const MAX_GENESIS_BYTES: usize = 256 << 20;
 pub const MAX_NAME_LENGTH: usize = 64;
 /// The metrics of one site for one version.
 pub const MAX_METRIC_COUNT: usize = 64;

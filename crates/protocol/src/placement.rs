@@ -4,6 +4,7 @@
 //! former substitutes as make a majority of the replicas. journal/substitutes.md has the argument.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -169,7 +170,8 @@ impl StripePlacement {
 pub struct Placement {
     /// Increases with every change to any stripe or to the list of nodes.
     pub epoch: u64,
-    pub stripes: Vec<StripePlacement>,
+    /// Shared, because each plan, scan and digest copies the placement.
+    pub stripes: Arc<Vec<StripePlacement>>,
 }
 
 impl Placement {
@@ -178,8 +180,13 @@ impl Placement {
         &self.stripes[stripe.to_usize()]
     }
 
+    /// Panics like [`Self::get_stripe`].
+    pub fn get_stripe_mut(&mut self, stripe: StripeIndex) -> &mut StripePlacement {
+        &mut Arc::make_mut(&mut self.stripes)[stripe.to_usize()]
+    }
+
     pub fn iterate_stripes(&self) -> impl Iterator<Item = (StripeIndex, &StripePlacement)> {
-        (0..).map(StripeIndex).zip(&self.stripes)
+        (0..).map(StripeIndex).zip(self.stripes.iter())
     }
 }
 

@@ -256,7 +256,8 @@ fn get_highest_level<'a, T: RequiredLevel + 'a>(values: impl IntoIterator<Item =
 
 impl RequiredLevel for ModelLayout {
     fn get_required_level(&self) -> FeatureLevel {
-        self.get_spec().get_required_level()
+        let is_large = self.get_stripe_count() > limits::MAX_LEVEL_4_STRIPE_COUNT;
+        self.get_spec().get_required_level().max(if is_large { FeatureLevel::V5 } else { FeatureLevel::V1 })
     }
 }
 

@@ -7,16 +7,11 @@ use moefed_platform::File;
 use moefed_protocol::{Hash, StripeIndex, SubmissionId};
 
 use crate::key::{BlobClass, BlobKey};
-use crate::segment::{Extent, RecordHeader, SegmentId, get_record_bytes};
+use crate::locations::{Location, Locations, SharedKey};
+use crate::segment::{RecordHeader, SegmentId, get_record_bytes};
 
 /// While space is low, a segment is compacted if at least one in this many of its bytes is dead.
 const MIN_DEAD_SHARE_DIVISOR: u64 = 32;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Location {
-    pub segment: SegmentId,
-    pub extent: Extent,
-}
 
 /// A segment that is not sealed. A writer owns it for the duration of one batch.
 pub(crate) struct OpenSegment {
@@ -34,7 +29,7 @@ struct SegmentUsage {
     /// The records that have left the index. Footers are neither live nor dead.
     dead_record_bytes: u64,
     /// The keys of the live records, by offset.
-    live_keys: BTreeMap<u64, BlobKey>,
+    live_keys: BTreeMap<u64, SharedKey>,
     /// The records of damaged blobs. They count as dead, but their segment must stay.
     damaged_count: usize,
     is_being_written: bool,
@@ -58,7 +53,7 @@ impl SegmentUsage {
 
 #[derive(Default)]
 pub(crate) struct Index {
-    locations: BTreeMap<BlobKey, Location>,
+    locations: Locations,
     /// The blobs whose latest read failed. They are not in `locations`.
     damaged_locations: BTreeMap<BlobKey, Location>,
     /// The damaged blobs whose read ended with an I/O error, so that their bytes may be intact.
@@ -70,8 +65,6 @@ pub(crate) struct Index {
     idle_segments: Vec<OpenSegment>,
     next_sequence_number: u64,
     live_bytes: u64,
-    /// The record bytes of each submission that has a chunk in `locations`.
-    submission_bytes: BTreeMap<SubmissionId, u64>,
     revision: u64,
     pub removed_weights_count: u64,
     pub corrupt_blob_count: u64,
@@ -79,12 +72,12 @@ pub(crate) struct Index {
 
 impl Index {
     pub fn get_location(&self, key: &BlobKey) -> Option<Location> {
-        self.locations.get(key).copied()
+        self.locations.get_location(key)
     }
 
     /// Like [`Self::get_location`], for a blob that may be damaged.
     pub fn find_record(&self, key: &BlobKey) -> Option<Location> {
-        self.locations.get(key).or(self.damaged_locations.get(key)).copied()
+        self.get_location(key).or_else(|| self.damaged_locations.get(key).copied())
     }
 
     pub fn list_damaged_keys(&self) -> Vec<BlobKey> {
@@ -144,12 +137,8 @@ impl Index {
         }
     }
 
-    pub fn list_keys(&self) -> Vec<BlobKey> {
-        self.locations.keys().copied().collect()
-    }
-
     pub fn get_submission_bytes(&self, submission: &SubmissionId) -> u64 {
-        self.submission_bytes.get(submission).copied().unwrap_or(0)
+        self.locations.get_submission_bytes(submission)
     }
 
     pub fn get_revision(&self) -> u64 {
@@ -179,26 +168,23 @@ impl Index {
     }
 
     pub fn count_record_bytes(&self, is_included: impl Fn(&BlobKey) -> bool) -> u64 {
-        let locations = self.locations.iter().filter(|(key, _)| is_included(key));
+        let locations = self.locations.iterate_from(BlobKey::MIN).filter(|(key, _)| is_included(key));
         locations.map(|(_, location)| get_record_bytes(location.extent.payload_bytes) as u64).sum()
     }
 
-    pub fn iterate_keys_from(&self, first_key: BlobKey) -> impl Iterator<Item = &BlobKey> {
-        self.locations.range(first_key..).map(|(key, _)| key)
+    pub fn iterate_keys_from(&self, first_key: BlobKey) -> impl Iterator<Item = BlobKey> {
+        self.locations.iterate_from(first_key).map(|(key, _)| key)
     }
 
     pub fn insert_blob(&mut self, key: BlobKey, location: Location) {
         let record_bytes = get_record_bytes(location.extent.payload_bytes) as u64;
         self.remove_blob(&key);
-        self.locations.insert(key, location);
+        let shared_key = self.locations.insert_location(key, location);
         self.revision += 1;
         self.live_bytes += location.extent.payload_bytes as u64;
-        if let BlobKey::Chunk { submission, .. } = key {
-            *self.submission_bytes.entry(submission).or_default() += record_bytes;
-        }
         let usage = self.get_usage(location.segment);
         usage.live_record_bytes += record_bytes;
-        usage.live_keys.insert(location.extent.offset, key);
+        usage.live_keys.insert(location.extent.offset, shared_key);
     }
 
     /// Accounts for a compaction's copy of a blob that was removed during the write.
@@ -211,17 +197,11 @@ impl Index {
             self.unreadable_keys.remove(key);
             self.get_usage(location.segment).damaged_count -= 1;
         }
-        if let Some(Location { segment, extent }) = self.locations.remove(key) {
+        if let Some(Location { segment, extent }) = self.locations.remove_location(key) {
             let record_bytes = get_record_bytes(extent.payload_bytes) as u64;
             self.revision += 1;
             self.removed_weights_count += u64::from(key.get_class() == BlobClass::Weights);
             self.live_bytes -= extent.payload_bytes as u64;
-            if let BlobKey::Chunk { submission, .. } = key {
-                match self.get_submission_bytes(submission) - record_bytes {
-                    0 => self.submission_bytes.remove(submission),
-                    remaining_bytes => self.submission_bytes.insert(*submission, remaining_bytes),
-                };
-            }
             let usage = self.get_usage(segment);
             usage.live_record_bytes -= record_bytes;
             usage.dead_record_bytes += record_bytes;
@@ -232,7 +212,7 @@ impl Index {
     /// Returns whether there were any.
     pub fn remove_downloads(&mut self) -> bool {
         let first_key = BlobKey::Download { stripe: StripeIndex(0), hash: Hash::default(), variant: Hash::default() };
-        let keys = Vec::from_iter(self.iterate_keys_from(first_key).copied());
+        let keys = Vec::from_iter(self.iterate_keys_from(first_key));
         keys.iter().for_each(|key| self.remove_blob(key));
         !keys.is_empty()
     }
@@ -323,7 +303,9 @@ impl Index {
     /// Returns the live records of a segment in the order of their offsets.
     pub fn list_live_records(&self, id: SegmentId) -> Vec<RecordHeader> {
         let keys = self.segments.get(&id).into_iter().flat_map(|usage| usage.live_keys.values());
-        keys.map(|key| (*key, self.locations[key].extent)).collect()
+        keys.map(BlobKey::from)
+            .map(|key| (key, self.get_location(&key).expect("a live key has a location").extent))
+            .collect()
     }
 
     fn get_usage(&mut self, id: SegmentId) -> &mut SegmentUsage {

@@ -30,6 +30,10 @@ pub(crate) enum BlobClass {
 }
 
 impl BlobKey {
+    pub const MIN: Self = Self::Chunk { submission: SubmissionId(Hash([0; 32])), stripe: StripeIndex(0) };
+    /// Follows the keys of all chunks.
+    pub const MIN_WEIGHTS: Self = Self::Weights { stripe: StripeIndex(0), hash: Hash([0; 32]) };
+
     pub(crate) fn get_class(&self) -> BlobClass {
         match self {
             Self::Chunk { .. } => BlobClass::Chunk,

@@ -12,6 +12,7 @@
 mod buffer;
 mod index;
 mod key;
+mod locations;
 mod reader;
 mod reclaim;
 mod recovery;
@@ -37,6 +38,8 @@ pub use key::BlobKey;
 pub use segment::get_record_bytes;
 pub use space::{SpaceReserve, WritePriority};
 use writer::{Blob, WriteQueue};
+
+const KEYS_PER_PAGE: usize = 512;
 
 #[derive(Clone, Debug)]
 pub struct StoreOptions {
@@ -289,7 +292,20 @@ impl Store {
 
     /// Returns all keys in ascending order.
     pub fn list_keys(&self) -> Vec<BlobKey> {
-        self.0.index.lock().list_keys()
+        self.0.index.lock().iterate_keys_from(BlobKey::MIN).collect()
+    }
+
+    /// Yields the keys from `first_key` on in ascending order, and holds only one page of them in memory. It yields each
+    /// key that is present throughout.
+    pub fn iterate_keys(&self, first_key: BlobKey) -> impl Iterator<Item = BlobKey> + use<> {
+        let (state, mut next_key) = (self.0.clone(), Some(first_key));
+        let read_page = move || {
+            let mut page = Vec::from_iter(state.index.lock().iterate_keys_from(next_key?).take(KEYS_PER_PAGE + 1));
+            next_key = page.get(KEYS_PER_PAGE).copied();
+            page.truncate(KEYS_PER_PAGE);
+            Some(page)
+        };
+        std::iter::from_fn(read_page).flatten()
     }
 
     /// Returns a number that increases whenever a blob enters or leaves the index.

@@ -13,8 +13,8 @@ use moefed_platform::OpenMode;
 use moefed_platform::process::run_blocking;
 
 use crate::SharedState;
-use crate::index::Location;
 use crate::key::{BlobClass, BlobKey};
+use crate::locations::Location;
 use crate::segment::{check_record, read_payload};
 
 const ENFILE: i32 = 23;

@@ -13,7 +13,8 @@ use moefed_platform::{File, FileSystem, OpenMode};
 use moefed_record::RecordError;
 
 use crate::StoreError;
-use crate::index::{Index, Location};
+use crate::index::Index;
+use crate::locations::Location;
 use crate::segment::{
     ReadError, RecordHeader, SegmentId, get_record_bytes, read_footer, read_header, read_payload, write_footer,
 };

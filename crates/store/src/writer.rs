@@ -17,8 +17,9 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep_until};
 
 use crate::buffer::{BatchBuffer, allocate_blocks};
-use crate::index::{Index, Location, OpenSegment};
+use crate::index::{Index, OpenSegment};
 use crate::key::{BlobClass, BlobKey};
+use crate::locations::Location;
 use crate::segment::{Extent, RecordHeader, SegmentId, encode_blob_record, get_record_bytes, write_footer};
 use crate::{SharedState, StoreError, WritePriority};
 
@@ -86,7 +87,7 @@ impl QueueState {
     fn count_download_variants(&self, index: &Index, key: BlobKey) -> usize {
         let BlobKey::Download { stripe, hash, .. } = key else { return 0 };
         let [first, last] = [0, u8::MAX].map(|byte| BlobKey::Download { stripe, hash, variant: Hash([byte; 32]) });
-        index.iterate_keys_from(first).take_while(|key| **key <= last).count()
+        index.iterate_keys_from(first).take_while(|key| *key <= last).count()
             + self.pending_puts.range(first..=last).count()
     }
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use moefed_platform::OsFileSystem;
+use moefed_protocol::limits::MAX_STRIPE_COUNT;
 use moefed_protocol::{Hash, StripeIndex, SubmissionId};
 use moefed_record::encode_record;
 use moefed_store::{BlobKey, SpaceReserve, Store, StoreError, StoreOptions, WritePriority};
@@ -200,4 +201,26 @@ async fn failed_deletion_of_a_segment_is_repeated() {
     std::fs::remove_dir(&path).and_then(|()| std::fs::write(&path, b"segment")).unwrap();
     store.reclaim().await;
     assert!(!path.exists());
+}
+
+#[tokio::test]
+async fn keys_with_any_stripe_index_survive_a_restart_and_are_iterated_in_order() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path()).await;
+    let stripes = (0..300).chain([1 << 18, MAX_STRIPE_COUNT as u32 - 1, MAX_STRIPE_COUNT as u32, u32::MAX]);
+    let build_keys = |stripe| {
+        let [first, second] = [0, 7].map(|byte| BlobKey::Chunk { submission: SubmissionId(Hash([byte; 32])), stripe });
+        [first, second, BlobKey::Weights { stripe, hash: Hash::default() }]
+    };
+    let mut expected_keys = Vec::from_iter(stripes.map(StripeIndex).flat_map(build_keys));
+    try_join_all(expected_keys.iter().map(|key| store.put(*key, Hash::compute(b"blob"), "blob".into()))).await.unwrap();
+    drop(store);
+    let store = open_store(directory.path()).await;
+    expected_keys.sort_unstable();
+    assert_eq!(store.list_keys(), expected_keys);
+    for (index, first_key) in expected_keys.iter().enumerate().step_by(19) {
+        assert_eq!(Vec::from_iter(store.iterate_keys(*first_key)), expected_keys[index..]);
+    }
+    store.iterate_keys(BlobKey::MIN).for_each(|key| store.remove(&key));
+    assert_eq!((store.list_keys(), store.get_submission_bytes(&SubmissionId(Hash::default()))), (Vec::new(), 0));
 }

@@ -147,7 +147,7 @@ pub fn check_invariants(previous: &Ledger, ledger: &Ledger) {
         let is_unpublished = record.round.is_some_and(|round| round > ledger.get_latest_version());
         assert!(!is_unpublished || ledger.get_submission(id).is_some(), "{record:?} was released unpublished");
     }
-    for (before, after) in previous.get_placement().stripes.iter().zip(&ledger.get_placement().stripes) {
+    for (before, after) in previous.get_placement().stripes.iter().zip(ledger.get_placement().stripes.iter()) {
         assert!(before == after || after.epoch > previous.get_placement().epoch);
         assert!(after.replicas.iter().all(|node| before.is_held_by(*node)), "a replica appeared without a move");
         assert_eq!(BTreeSet::from_iter(after.iterate_holders()).len(), 3 + usize::from(after.replica_move.is_some()));
