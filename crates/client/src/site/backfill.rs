@@ -1,7 +1,8 @@
 //! Fills the spool of a large submission while its upload runs.
 //!
 //! The submission id hashes every chunk, so the begin waits until all are encoded. That first pass therefore writes
-//! nothing, and the backfill encodes the same bytes again, in upload order. journal/site-encoding.md has the numbers.
+//! nothing, and the backfill encodes the same bytes again, in upload order, unless they were retained.
+//! journal/site-encoding.md has the numbers.
 //!
 //! Invariants:
 //! - Except for early chunks, a chunk is uploaded only from the spool.

@@ -1,13 +1,14 @@
 //! Encodes the stripes of one input. The chunk of a stripe is the same in every pass, unless the source or the cached
 //! base has changed. Methods block.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use moefed_codec::DeltaOptions;
 use moefed_protocol::api::WeightsFormat;
 use moefed_protocol::limits::{MAX_ABS_DELTA, MAX_ABS_STATISTIC_DELTA};
 use moefed_protocol::{ChunkInfo, Encoding, Hash, ModelLayout, StripeIndex, TensorRole, TensorSet};
+use parking_lot::Mutex;
 
 use super::SubmissionInput;
 use super::cache::WeightsCache;
@@ -15,11 +16,22 @@ use super::largest_delta::LargestDelta;
 use crate::weights::compute_weights_hash;
 use crate::{ClientError, Result};
 
+/// Holds the quantized chunks of 40 experts of 40 MB.
+const MAX_RETAINED_BYTES: usize = 192 << 20;
+
+/// Chunks of the first pass that the second need not encode again.
+#[derive(Default)]
+pub(super) struct RetainedChunks {
+    chunks: BTreeMap<StripeIndex, Vec<u8>>,
+    byte_count: usize,
+}
+
 pub(super) struct StripeEncoder {
     pub layout: Arc<ModelLayout>,
     pub cache: Arc<WeightsCache>,
     pub options: DeltaOptions,
     pub input: SubmissionInput,
+    pub retained: Mutex<RetainedChunks>,
 }
 
 /// What the manifest and the spool's entry record about one stripe.
@@ -54,8 +66,20 @@ impl StripeEncoder {
         Ok((encoded, StripeSummary { chunk, raw_hash, largest_delta, shared_tensors }))
     }
 
+    /// Keeps a quantized chunk for [`Self::reproduce_chunk`]. Other chunks are nearly as large as their deltas.
+    pub fn retain_chunk(&self, stripe: StripeIndex, encoded: &[u8]) {
+        let mut retained = self.retained.lock();
+        if self.input.encoding == Encoding::Quantized && retained.byte_count + encoded.len() <= MAX_RETAINED_BYTES {
+            retained.byte_count += encoded.len();
+            retained.chunks.insert(stripe, encoded.to_vec());
+        }
+    }
+
     /// Returns the bytes of `chunk`, or `None` if its stripe now encodes to other bytes.
     pub fn reproduce_chunk(&self, chunk: ChunkInfo) -> Result<Option<Vec<u8>>> {
+        if let Some(encoded) = self.retained.lock().chunks.remove(&chunk.stripe) {
+            return Ok(Some(encoded));
+        }
         let base = self.read_base(chunk.stripe);
         let deltas = self.read_deltas(chunk.stripe, base.as_deref())?;
         let encoded = self.encode_deltas(chunk.stripe, &deltas, base.as_deref());

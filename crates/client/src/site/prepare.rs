@@ -197,7 +197,7 @@ impl Submitter {
         }
         let noise_deviation = noise.map(|noise| noise.delta_deviation);
         let options = DeltaOptions { encoding: input.encoding, max_abs_delta, noise_deviation, feature_level };
-        Ok(StripeEncoder { layout, cache: self.cache.clone(), options, input })
+        Ok(StripeEncoder { layout, cache: self.cache.clone(), options, input, retained: Default::default() })
     }
 
     /// Must complete before any of the draft's deltas or counts is sent. Early chunks precede the `submission_id`.
@@ -273,7 +273,9 @@ impl Submitter {
     async fn summarize_with_early_upload(&self, draft: &Draft) -> Result<(Vec<StripeSummary>, Option<EarlyUpload>)> {
         let encode_stripe = |stripe| {
             let encoder = draft.encoder.clone();
-            run_compute(move || encoder.validate_and_encode_stripe(stripe))
+            run_compute(move || {
+                encoder.validate_and_encode_stripe(stripe).inspect(|(encoded, _)| encoder.retain_chunk(stripe, encoded))
+            })
         };
         let summarize_stripe = |stripe| encode_stripe(stripe).map_ok(|(_, summary)| summary);
         let (layout, stripes) = (&draft.encoder.layout, draft.stripes.clone());

@@ -34,7 +34,7 @@ class OwnSession(ClusterSession):
 
     def _write_model(self, snapshot: Snapshot, working_set: Collection[int], *, is_round: bool) -> None:
         self.working_copy.reset_model(snapshot.read_frozen)
-        self.working_copy.load_groups(arrays for _, arrays in self.read_groups(snapshot, working_set))
+        self.working_copy.load_groups(self.read_groups(snapshot, working_set))
         self.working_copy.counter.guard_weights(is_round)
 
     def extend_working_set(self, snapshot: Snapshot, experts: Iterable[int] | None) -> None:

@@ -17,6 +17,7 @@ from datetime import timedelta
 from functools import partial
 from typing import Any, Literal
 
+import numpy as np
 from numpy.typing import NDArray
 
 from moefed import _native
@@ -266,11 +267,15 @@ class ClusterSession(ABC):
     @abstractmethod
     def _write_model(self, snapshot: Snapshot, working_set: Collection[int], *, is_round: bool) -> None: ...
 
-    def read_groups(self, snapshot: Snapshot, working_set: Collection[int]) -> Iterator[tuple[int | None, Arrays]]:
-        """Yield the gate and every expert."""
-        yield None, snapshot.read_gate()
-        for expert in self._all_experts:
-            yield expert, (snapshot.read_expert if expert in working_set else snapshot.read_cached_expert)(expert)
+    def read_groups(self, snapshot: Snapshot, working_set: Collection[int] | None = None) -> Iterator[Arrays]:
+        """Yield the gate and every expert, by default at the snapshot's version. Each expert overwrites the last."""
+        yield snapshot.read_gate()
+        buffer = np.empty(max(group.word_count for group in self.client.layout.experts), np.float32)
+        for expert, group in enumerate(self.client.layout.experts):
+            is_current = working_set is None or expert in working_set
+            yield (snapshot.read_expert if is_current else snapshot.read_cached_expert)(
+                expert, buffer[: group.word_count]
+            )
 
     def list_new_experts(self, experts: Iterable[int] | None) -> list[int]:
         """Return those of `experts`, by default of all, that are outside the working set."""

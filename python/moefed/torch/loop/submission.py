@@ -6,6 +6,7 @@ from functools import cached_property
 
 import numpy as np
 import torch
+from numpy.typing import NDArray
 
 from moefed._arguments import Encoding, TensorArgument, convert_delta
 from moefed.carry import CarryStore, Key, Progress, compute_magnitude, sample_weights
@@ -43,6 +44,8 @@ class SubmissionBuilder:
         self._carry = carry
         self._token_counts = token_counts
         self._withholding = withholding
+        self._buffer = np.empty(max(group.word_count for group in site.layout.experts), np.float32)
+        """Serves each expert in turn, because the page faults of a new array cost more than the subtraction."""
         groups = site.layout.gate, *site.layout.experts
         self._statistic_names = {part.name for group in groups for part in group.parts if part.is_statistic}
         shared_names = {part.name for part in site.layout.gate.parts if part.role == "shared"} - self._statistic_names
@@ -84,20 +87,23 @@ class SubmissionBuilder:
         deltas = self._subtract_base({name: base[name] for name in names if name in base})
         return [name for name, delta in deltas.items() if delta.any()]
 
-    def _subtract_base(self, base: Arrays) -> Arrays:
+    def _subtract_base(self, base: Arrays, *, overwrites_base: bool = False) -> Arrays:
         """Return the model's values minus those that it held when `base` was loaded into it."""
-        deltas = {name: np.zeros_like(array) for name, array in base.items()}
+        deltas = {}
         for name, trained in self._binding.read_parts(base).items():
-            if name in self._untrained_names:
-                continue
             loaded_dtype = self._binding.loaded_dtypes.get(name, trained.dtype)
-            loaded = torch.from_numpy(base[name]).to(loaded_dtype).to(trained.dtype)
-            # An unchanged infinity has a zero delta.
-            deltas[name] = torch.where(trained == loaded, 0, trained.float() - loaded.float()).numpy()
+            loaded = torch.from_numpy(base[name]).to(loaded_dtype).to(trained.dtype).float()
+            if name in self._untrained_names:
+                delta = torch.zeros_like(loaded)
+            elif loaded.sum().isfinite():
+                delta = torch.sub(trained.float(), loaded, out=loaded if overwrites_base else None)
+            else:  # An unchanged infinity has a zero delta.
+                delta = torch.where(trained == loaded, 0, trained.float() - loaded)
+            deltas[name] = delta.numpy()
         return deltas
 
-    def _compute_deltas(self, base: Arrays) -> Arrays:
-        self._withholding.edit_deltas(deltas := self._subtract_base(base))
+    def _compute_deltas(self, base: Arrays, *, overwrites_base: bool = False) -> Arrays:
+        self._withholding.edit_deltas(deltas := self._subtract_base(base, overwrites_base=overwrites_base))
         for name, delta in deltas.items():
             max_magnitude = MAX_ABS_STATISTIC_DELTA if name in self._statistic_names else self._carry.max_abs_delta
             if not (magnitude := compute_magnitude(delta)) < max_magnitude:
@@ -125,10 +131,15 @@ class SubmissionBuilder:
             if part.role == "router" and 0 <= row < part.shape[0]:
                 yield part.name, slice(row, row + 1)
 
-    def _compute_expert_deltas(self, expert: int) -> Arrays:
+    def _compute_expert_deltas(self, expert: int, output: NDArray[np.float32] | None = None) -> Arrays:
         """Statistics are left out: they change without training, and only their current value may be sent."""
-        base, parts = self._snapshot.read_expert(expert), self._site.layout.experts[expert].parts
-        return self._compute_deltas({part.name: base[part.name] for part in parts if not part.is_statistic})
+        base, parts = self._snapshot.read_expert(expert, output), self._site.layout.experts[expert].parts
+        return self._compute_deltas(
+            {it.name: base[it.name] for it in parts if not it.is_statistic}, overwrites_base=True
+        )
+
+    def _get_buffer(self, expert: int) -> NDArray[np.float32]:
+        return self._buffer[: self._site.layout.experts[expert].word_count]
 
     def has_router_changed(self) -> bool:
         return any(delta.any() for delta in self._router_deltas.values())
@@ -139,7 +150,8 @@ class SubmissionBuilder:
         is_carried = expert in self._carry.get_token_counts()
         if is_carried and (expert in withholding.shortfalls or not withholding.needs_records(expert)):
             return True
-        return Progress(self._compute_expert_deltas(expert)).has_changes()
+        deltas = self._compute_expert_deltas(expert, self._get_buffer(expert))
+        return any(it.flat[:SAMPLED_WORD_COUNT].any() or it.any() for it in deltas.values())
 
     def _read_progress(self, expert: int, *, is_sent: bool = False) -> Progress:
         """Return the carried progress plus this round's, of the expert and of its row of each router."""
@@ -158,17 +170,19 @@ class SubmissionBuilder:
         """Predict the encoded size of the gate and `experts`, as a fraction of their float32 size, from samples."""
         layout = self._site.layout
         sampled_experts = experts[:: -(-len(experts) // SAMPLED_EXPERT_COUNT)]
-        bases = itertools.chain([self._gate_base], map(self._snapshot.read_expert, sampled_experts))
-        gate_fraction, *fractions = (self._measure_group(base, encoding) for base in bases)
+        gate_fraction = self._measure_group(self._gate_base, encoding, overwrites_base=False)
+        bases = (self._snapshot.read_expert(expert, self._get_buffer(expert)) for expert in sampled_experts)
+        fractions = [self._measure_group(base, encoding, overwrites_base=True) for base in bases]
         word_counts = layout.gate.word_count, sum(layout.experts[expert].word_count for expert in experts)
         return float(np.average([gate_fraction, sum(fractions) / len(fractions)], weights=word_counts))
 
-    def _measure_group(self, base: Arrays, encoding: Encoding) -> float:
+    def _measure_group(self, base: Arrays, encoding: Encoding, *, overwrites_base: bool) -> float:
         encoded_bytes = 0.0
         for name, array in base.items():
             start = max(0, array.size - SAMPLED_WORD_COUNT) // 2
-            delta = self._compute_deltas({name: array})[name]
-            deltas, weights = (values.reshape(-1)[start:][:SAMPLED_WORD_COUNT] for values in (delta, array))
+            sample = slice(start, start + SAMPLED_WORD_COUNT)
+            weights = array.flat[sample]
+            deltas = self._compute_deltas({name: array}, overwrites_base=overwrites_base)[name].flat[sample]
             is_exact = encoding == "quantized" and name in self._router_deltas
             sample_bytes = self._site._measure_encoded_bytes(deltas, weights, "lossless" if is_exact else encoding)
             encoded_bytes += sample_bytes * max(1, array.size / SAMPLED_WORD_COUNT)

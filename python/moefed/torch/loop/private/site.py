@@ -179,8 +179,7 @@ class PrivateSite(Site):
         snapshot, binding = self._get_whole_snapshot(), ModelBinding(model, self.client.layout)
         binding.tensors.reset_adapters()
         binding.load_arrays(snapshot.read_frozen())
-        experts = range(len(self.client.layout.experts))
-        binding.load_groups(arrays for _, arrays in self._session.read_groups(snapshot, experts))
+        binding.load_groups(self._session.read_groups(snapshot))
         mask = self._routing.instructions.evaluation_mask
         if mask.masked_experts and model not in self._masked_copies:
             LOGGER.warning(
