@@ -13,8 +13,8 @@
 //! so every CPU produces the same bits.
 
 use moefed_client::StripeSource;
-use moefed_protocol::layout::{LayoutError, Striping};
-use moefed_protocol::{Dtype, ExpertIndex, ModelLayout, StripeIndex, TensorInfo, TensorRole, Version};
+use moefed_protocol::layout::{LayoutError, Slice, Striping};
+use moefed_protocol::{Dtype, ExpertIndex, ModelLayout, StripeIndex, TensorInfo, TensorRole, TokenCounts, Version};
 use multiversion::multiversion;
 
 use crate::random::derive_key;
@@ -49,12 +49,20 @@ pub fn build_layout(model: &ModelShape) -> Result<ModelLayout, LayoutError> {
 #[derive(Clone, Copy, Debug)]
 pub struct SyntheticGenerator {
     seed: u64,
-    own_deviation: f32,
+    is_private: bool,
 }
 
 impl SyntheticGenerator {
     pub fn new(seed: u64, is_private: bool) -> Self {
-        Self { seed, own_deviation: if is_private { NOISE_DEVIATION } else { OWN_DEVIATION } }
+        Self { seed, is_private }
+    }
+
+    /// A private step has zeros in the router rows of the experts that it does not send.
+    pub fn clear_unsent_rows(self, slices: &[Slice], tokens: &TokenCounts, delta: &mut [f32]) {
+        let is_unsent = |slice: &&Slice| slice.router_row.is_some_and(|expert| !tokens.0.contains_key(&expert));
+        for slice in slices.iter().filter(|_| self.is_private).filter(is_unsent) {
+            delta[slice.stripe_range.clone()].fill(0.0);
+        }
     }
 
     pub fn fill_initial_weights(self, stripe: StripeIndex, output: &mut [f32]) {
@@ -77,7 +85,8 @@ impl SyntheticGenerator {
         output: &mut [f32],
     ) {
         assert!(base.len() == output.len() && shared.len() == output.len());
-        fill_normal(derive_key(&[self.seed, 2, round.0, site as u64, stripe.0.into()]), self.own_deviation, output);
+        let deviation = if self.is_private { NOISE_DEVIATION } else { OWN_DEVIATION };
+        fill_normal(derive_key(&[self.seed, 2, round.0, site as u64, stripe.0.into()]), deviation, output);
         for ((value, base), shared) in output.iter_mut().zip(base).zip(shared) {
             *value = (base + (shared + *value)) - base;
         }

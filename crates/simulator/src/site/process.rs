@@ -11,7 +11,7 @@ use moefed_client::budget::get_typical_delta_fraction;
 use moefed_client::{ClientOptions, Event as ClientEvent, Observer, Site, SubmissionInput, load_site_config};
 use moefed_platform::{HttpsOptions, HttpsTransport, Link, LinkShape, OsFileSystem};
 use moefed_protocol::api::RoundInfo;
-use moefed_protocol::privacy::PrivacyMode;
+use moefed_protocol::privacy::{PrivacyConfig, PrivacyMode};
 use moefed_protocol::{Encoding, ModelLayout, Receipt, Version};
 use parking_lot::Mutex;
 
@@ -99,7 +99,7 @@ impl<'a> SimulatedSite<'a> {
     async fn connect(plan: &'a SitePlan) -> anyhow::Result<Self> {
         let mut config = load_site_config(&plan.config_path)?;
         // The deltas are synthetic.
-        config.privacy = PrivacyMode::Public.into();
+        config.privacy = PrivacyConfig { key_file: config.privacy.key_file, ..PrivacyMode::Public.into() };
         let shape = LinkShape {
             uplink_mbps: plan.link.uplink_mbps,
             downlink_mbps: plan.link.downlink_mbps,
@@ -216,6 +216,7 @@ impl<'a> SimulatedSite<'a> {
             key,
             base_version: sync.version,
             stripes: &stripes,
+            tokens: &submission.tokens,
             delta_bytes,
             encoding,
             state_directory,

@@ -8,7 +8,7 @@ use std::path::Path;
 
 use moefed_client::{Site, StripeSource};
 use moefed_protocol::round::compute_version_hash;
-use moefed_protocol::{Encoding, Hash, StripeIndex, TensorRole, Version};
+use moefed_protocol::{Encoding, Hash, StripeIndex, TensorRole, TokenCounts, Version};
 
 use crate::history::SubmissionKey;
 use crate::synthetic::SyntheticGenerator;
@@ -62,6 +62,7 @@ pub(super) struct TrainingInput<'a> {
     pub key: SubmissionKey,
     pub base_version: Version,
     pub stripes: &'a [StripeIndex],
+    pub tokens: &'a TokenCounts,
     pub delta_bytes: u64,
     pub encoding: Encoding,
     pub state_directory: &'a Path,
@@ -87,6 +88,7 @@ pub(super) async fn generate_deltas(site: &Site, input: TrainingInput<'_>) -> an
                 delta[slice.stripe_range.clone()].fill(0.0);
             }
         }
+        generator.clear_unsent_rows(&layout.get_stripe(stripe).slices, input.tokens, &mut delta);
         offsets.insert(stripe, offset);
         storage.write_bytes(offset, bytemuck::cast_slice(&delta))?;
         offset += size_of_val(&delta[..]) as u64;

@@ -217,6 +217,7 @@ fn recompute_stripe(history: &History, inputs: &Inputs, stripe: StripeIndex) -> 
                 }
                 let base = &bases[&contribution.base_version][&contribution.roundings.get(&stripe).copied()];
                 generator.fill_delta(workload_round, site, stripe, base, &shared, &mut delta);
+                generator.clear_unsent_rows(&description.slices, &contribution.tokens, &mut delta);
                 let is_unused = |slice: &Slice| {
                     contribution.skips_shared && description.group == Group::Gate && slice.router_row.is_none()
                 };
