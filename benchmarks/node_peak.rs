@@ -21,6 +21,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use clap::Parser;
 use futures::{StreamExt, TryStreamExt, stream};
+use moefed_codec::DeltaOptions;
 use moefed_merge::AuditSum;
 use moefed_platform::https::{Link, LinkShape};
 use moefed_platform::{HttpsOptions, HttpsTransport, Lane, Transport, load_config};
@@ -30,7 +31,7 @@ use moefed_protocol::{
     ChunkInfo, Encoding, ExpertIndex, Group, Hash, Manifest, ModelLayout, StripeIndex, TokenCounts, Version,
 };
 use moefed_provision::{LocalCluster, LocalClusterOptions};
-use moefed_simulator::synthetic::{SyntheticGenerator, build_layout};
+use moefed_simulator::synthetic::{NOISE_DEVIATION, SyntheticGenerator, build_layout};
 use moefed_simulator::workload::ModelShape;
 use moefed_simulator::{Usage, read_usage};
 use rand::rngs::StdRng;
@@ -61,6 +62,9 @@ struct Options {
     /// Replaces the full segments outside `store_directory` by holes, and neither publishes nor verifies the round.
     #[arg(long)]
     discard_segments: bool,
+    /// Sends the chunks of private steps.
+    #[arg(long)]
+    private: bool,
     #[arg(long, default_value_t = 400)]
     sites: usize,
     /// With 256 and `discard_segments`, the four nodes need 66 GB of memory.
@@ -114,13 +118,15 @@ struct ChunkPool {
 }
 
 impl ChunkPool {
-    fn generate(layout: ModelLayout) -> Self {
+    fn generate(layout: ModelLayout, is_private: bool) -> Self {
+        let options =
+            DeltaOptions { noise_deviation: is_private.then_some(NOISE_DEVIATION), ..Encoding::Quantized.into() };
         let generate_chunk = |stripe, variant| {
-            let (generator, parts) = (SyntheticGenerator::new(1, false), layout.get_stripe(stripe));
+            let (generator, parts) = (SyntheticGenerator::new(1, is_private), layout.get_stripe(stripe));
             let [base, mut shared, mut deltas] = [(); 3].map(|()| vec![0.0; parts.parameter_count]);
             generator.fill_shared_update(Version(1), stripe, &mut shared);
             generator.fill_delta(Version(1), variant, stripe, &base, &shared, &mut deltas);
-            let data = moefed_codec::encode_slices(&deltas, None, &parts.slices, Encoding::Quantized.into());
+            let data = moefed_codec::encode_slices(&deltas, None, &parts.slices, options);
             moefed_codec::decode_delta(&data, None, &mut deltas).expect("an encoding decodes");
             PooledChunk { hash: Hash::compute(&data), data: data.into(), deltas }
         };
@@ -322,6 +328,11 @@ async fn run_round(
     println!("{megabytes:.0} MB added on arrival, of a share of {:.0} MB", share_bytes as f64 / 1e6);
     println!("{seconds:.1} s from the first begin to the last receipt, with {RETRY_COUNT:?} refused requests");
     println!("{:.2} cores busy, {:.0} MB for each CPU-second", cpu_seconds / seconds, megabytes / cpu_seconds);
+    let pooled_chunks = pool.chunks.iter().flatten();
+    let (byte_count, parameter_count) =
+        pooled_chunks.fold((0, 0), |sums, it| (sums.0 + it.data.len(), sums.1 + it.deltas.len()));
+    let billions = added_bytes as f64 * parameter_count as f64 / byte_count as f64 / 1e9;
+    println!("{:.2} billion parameters for each CPU-second", billions / cpu_seconds);
     println!("{:.0} MB/s", megabytes / seconds);
     if options.discard_segments {
         return Ok(None);
@@ -340,11 +351,10 @@ fn main() -> Result<()> {
     // The recomputation uses every core, so its threads start before this one is pinned.
     rayon::ThreadPoolBuilder::new().build_global()?;
     let Options { experts: expert_count, expert_bytes, .. } = options;
-    let pool = Arc::new(ChunkPool::generate(build_layout(&ModelShape {
-        expert_count,
-        expert_bytes,
-        gate_bytes: expert_bytes / 4,
-    })?));
+    let pool = Arc::new(ChunkPool::generate(
+        build_layout(&ModelShape { expert_count, expert_bytes, gate_bytes: expert_bytes / 4 })?,
+        options.private,
+    ));
     let mut random = StdRng::seed_from_u64(1);
     let tokens = (0..options.sites).map(|_| options.generate_tokens(&mut random)).collect::<Result<Vec<_>>>()?;
     let directory = TempDir::new_in(&options.peer_directory)?;

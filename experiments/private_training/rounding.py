@@ -43,6 +43,7 @@ class Variant:
     working_set_size: int = EXPERT_COUNT
     """In each layer. Only these experts are uploaded."""
     is_centered: bool = True
+    noise_step: float = StepSettings.noise_step
 
 
 class Layer:
@@ -147,7 +148,7 @@ class Site:
         self.direction, share = mean / np.linalg.norm(mean), float(mean @ mean)
         self.damping = min(1, max(MIN_DAMPING, MAX_MEAN_INPUT_RATIO * (1 - share) / share))
 
-    def compute_deltas(self, layers, gradients, merged_deviations):
+    def compute_deltas(self, layers, gradients, merged_deviations, settings):
         """Return the deltas, and the deviation that the site declares."""
         squares = defaultdict(float)
         for (index, _), values in gradients.items():
@@ -156,9 +157,7 @@ class Site:
         pairs = [(gradients[key], self.velocities[key]) for key in gradients.keys() & self.velocities.keys()]
         slope_deviation = self.deviation * sum(float(velocity @ velocity) for _, velocity in pairs) ** 0.5
         self.limit = self.limit.advance_step(min(norm, 1), sum(float(a @ b) for a, b in pairs), slope_deviation)
-        rates = {
-            key: StepSettings().compute_rate(self.deviation, merged_deviations[key], self.limit) for key in gradients
-        }
+        rates = {key: settings.compute_rate(self.deviation, merged_deviations[key], self.limit) for key in gradients}
         previous, self.velocities, deltas = self.velocities, {}, {}
         for key, values in gradients.items():
             step = values * np.float32(-rates[key])
@@ -189,6 +188,7 @@ def run_campaign(library, directory, task, seed, variant):
     is_reserved = np.arange(EXPERT_COUNT) >= EXPERT_COUNT - RESERVED_COUNT * bool(clinic_count)
     sites = [Site(*pair, is_reserved == (index < clinic_count)) for index, pair in enumerate(pairs)]
     copies, figures = [[weights.copy() for weights in model]], defaultdict(list)
+    settings = StepSettings(noise_step=variant.noise_step)
     counts = np.stack([count_tokens(run_model(layers, model, it.inputs, it.is_allowed)[1]) for it in sites])
     for step in range(ROUND_COUNT):
         offsets = generator.integers(len(NOISE_POOL) // 2, size=counts.shape)
@@ -210,7 +210,7 @@ def run_campaign(library, directory, task, seed, variant):
             for key in zip(*np.nonzero(is_sent[index]), strict=True):
                 noise = NOISE_POOL[offsets[index][key] :][: layers[key[0]].ends[-1]]
                 gradients[key] = (sums.get(key, 0) + DEVIATION * noise) / len(site.labels)
-            deltas, deviation = site.compute_deltas(layers, gradients, merged_deviations * (step > 0))
+            deltas, deviation = site.compute_deltas(layers, gradients, merged_deviations * (step > 0), settings)
             for key, delta in deltas.items():
                 if variant.upload != "exact":
                     argument = ctypes.c_float(deviation * (variant.upload == "noisy"))

@@ -56,10 +56,12 @@ def train_privately(task, model, arguments):
             options=options,
         )
         kits, results = map(stack.enter_context(cluster).get_site_config, range(len(task.sites))), {"refused": 0}
-        policy = moefed.torch.UploadPolicy(encoding="lossless", assumed_uplink_mbps=100)
-        loops = [
-            stack.enter_context(moefed.torch.Site(kit, task.create_model, policy)).iterate_rounds() for kit in kits
-        ]
+        policy = moefed.torch.UploadPolicy(
+            encoding="quantized" if "upload" in arguments.quantize else "lossless", assumed_uplink_mbps=100
+        )
+        weights_format = "quantized" if "download" in arguments.quantize else "f32"
+        sites = (moefed.torch.Site(kit, task.create_model, policy, weights_format=weights_format) for kit in kits)
+        loops = [stack.enter_context(site).iterate_rounds() for site in sites]
         cohorts, pool = (
             [Patients(*site) for site in task.sites],
             stack.enter_context(ThreadPoolExecutor(arguments.threads)),
@@ -103,6 +105,7 @@ def main():
     parser.add_argument("--hidden-width", type=int, default=32, help="of the experts for images and text")
     parser.add_argument("--threads", type=int, default=2)
     parser.add_argument("--passes", choices=["loop", "batched", "compared"], default="batched")
+    parser.add_argument("--quantize", action="append", choices=["upload", "download"], default=[])
     parser.add_argument("--config", default="{}", help="training_config")
     parser.add_argument("--set", action="append", default=[], help="replaces a constant: update.MOMENTUM=0.8")
     arguments = parser.parse_args()
