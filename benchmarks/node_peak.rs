@@ -313,12 +313,15 @@ async fn run_round(
     let observer = open_site(0)?;
     let info: Arc<ClusterInfo> = observer.request_json("GET", "cluster", Vec::new()).await?;
     let (mut submissions, (started_at, _, initial_usage)) = (tokio::task::JoinSet::new(), sample_node(cluster).await?);
-    let mut share_bytes = 0;
+    let (mut share_bytes, mut share_parameter_count) = (0, 0);
     for (index, tokens) in tokens.iter().enumerate() {
         submissions.spawn(open_site(index)?.submit_chunks(index, tokens.clone(), pool.clone(), info.clone()));
         let mut stripes = pool.layout.list_submission_stripes(tokens.iterate_experts());
         stripes.retain(|stripe| info.stripe_replicas[stripe.to_usize()].contains(&info.nodes[0].id));
-        share_bytes += stripes.into_iter().map(|stripe| pool.get_chunk(index, stripe).data.len()).sum::<usize>();
+        for chunk in stripes.into_iter().map(|stripe| pool.get_chunk(index, stripe)) {
+            share_bytes += chunk.data.len();
+            share_parameter_count += chunk.deltas.len();
+        }
     }
     submissions.join_all().await.into_iter().collect::<Result<()>>()?;
     let (finished_at, added_bytes, usage) = sample_node(cluster).await?;
@@ -328,10 +331,7 @@ async fn run_round(
     println!("{megabytes:.0} MB added on arrival, of a share of {:.0} MB", share_bytes as f64 / 1e6);
     println!("{seconds:.1} s from the first begin to the last receipt, with {RETRY_COUNT:?} refused requests");
     println!("{:.2} cores busy, {:.0} MB for each CPU-second", cpu_seconds / seconds, megabytes / cpu_seconds);
-    let pooled_chunks = pool.chunks.iter().flatten();
-    let (byte_count, parameter_count) =
-        pooled_chunks.fold((0, 0), |sums, it| (sums.0 + it.data.len(), sums.1 + it.deltas.len()));
-    let billions = added_bytes as f64 * parameter_count as f64 / byte_count as f64 / 1e9;
+    let billions = share_parameter_count as f64 / 1e9 * added_bytes as f64 / share_bytes as f64;
     println!("{:.2} billion parameters for each CPU-second", billions / cpu_seconds);
     println!("{:.0} MB/s", megabytes / seconds);
     if options.discard_segments {

@@ -36,6 +36,8 @@ NOISE_POOL = np.random.default_rng(0).standard_normal(1 << 23, np.float32)
 class Variant:
     upload: str = "exact"
     """Or "fine", the rounding without noise, or "noisy"."""
+    has_feedback: bool = False
+    """The upload's rounding error is subtracted from the velocity, so later deltas correct 90% of it."""
     download: str = "exact"
     stale_count: int = 0
     """The number of versions by which the experts outside the working set are old."""
@@ -213,8 +215,9 @@ def run_campaign(library, directory, task, seed, variant):
             deltas, deviation = site.compute_deltas(layers, gradients, merged_deviations * (step > 0), settings)
             for key, delta in deltas.items():
                 if variant.upload != "exact":
-                    argument = ctypes.c_float(deviation * (variant.upload == "noisy"))
+                    exact, argument = delta.copy(), ctypes.c_float(deviation * (variant.upload == "noisy"))
                     figures["upload_bits"].append(call_library(library.round_deltas, layers[key[0]], [delta], argument))
+                    site.velocities[key] += variant.has_feedback * (exact - delta)
                 updates[key[0]][key[1]] += np.float32(shares[index][key]) * delta
         previous_model, model = model, [weights + update for weights, update in zip(model, updates, strict=True)]
         copies = [*copies[-variant.stale_count - 1 :], [weights.copy() for weights in model]]

@@ -31,15 +31,16 @@ fn truncate_bits(bits: u64, count: u32) -> u64 {
     bits & u64::MAX >> (u64::BITS - count)
 }
 
+/// Clears the bits beyond `length`, which is positive, in the word of the last bit.
+#[inline(always)]
+fn truncate_plane(plane: &mut [u64], length: usize) {
+    let last_index = (length - 1) / LANE_COUNT;
+    plane[last_index] = truncate_bits(plane[last_index], (length - last_index * LANE_COUNT) as u32);
+}
+
 #[inline(always)]
 fn count_ones(words: &[u64]) -> usize {
     words.iter().map(|word| word.count_ones() as usize).sum()
-}
-
-/// Yields the bit count of each word of a plane that has `length` bits.
-#[inline(always)]
-fn iterate_word_lengths(length: usize) -> impl Iterator<Item = u32> {
-    (0..length.div_ceil(LANE_COUNT)).map(move |index| (length - index * LANE_COUNT).min(LANE_COUNT) as u32)
 }
 
 /// Writes bits, the least significant first. `words` has room for one word beyond the last bit.
@@ -102,8 +103,8 @@ impl BitWriter<'_> {
             ranges[fold_count] = end + 1..end + 1 + half_count;
         }
         self.write_bits(fold_count as u64, FOLD_COUNT_BITS);
-        for (word, count) in words[ranges[fold_count].clone()].iter().zip(iterate_word_lengths(length)) {
-            self.write_bits(*word, count);
+        for (index, word) in words[ranges[fold_count].clone()].iter().enumerate() {
+            self.write_bits(*word, (length - index * LANE_COUNT).min(LANE_COUNT) as u32);
         }
         for index in (0..fold_count).rev() {
             let union = &words[ranges[index + 1].clone()];
@@ -202,23 +203,40 @@ struct BitReader<'a> {
     position: usize,
 }
 
+/// Returns the 64 bits of `bytes` from bit `offset`, which is below 8.
+#[inline(always)]
+fn shift_bytes(bytes: &[u8; 9], offset: usize) -> u64 {
+    let ([first @ .., _], [_, last @ ..]) = (bytes, bytes);
+    u64::from_le_bytes(*first) >> offset | u64::from_le_bytes(*last) << (8 - offset)
+}
+
 #[cold]
-fn load_last_bytes(bytes: &[u8], start: usize) -> [u8; 16] {
-    std::array::from_fn(|offset| bytes.get(start + offset).copied().unwrap_or(0))
+fn load_last_word(bytes: &[u8], position: usize) -> u64 {
+    shift_bytes(&std::array::from_fn(|index| bytes.get(position / 8 + index).copied().unwrap_or(0)), position % 8)
 }
 
 impl BitReader<'_> {
     /// Returns the next 64 bits, and consumes `count` of them.
     #[inline(always)]
     fn read_word(&mut self, count: u32) -> u64 {
-        let start = self.position / 8;
-        let bytes = match self.bytes.get(start..start + 16) {
-            Some(bytes) => bytes.try_into().expect("the range has 16 bytes"),
-            None => load_last_bytes(self.bytes, start),
-        };
-        let word = (u128::from_le_bytes(bytes) >> (self.position % 8)) as u64;
+        let (position, start) = (self.position, self.position / 8);
         self.position += count as usize;
-        word
+        match self.bytes.get(start..start + 9) {
+            Some(bytes) => shift_bytes(bytes.try_into().expect("the range has 9 bytes"), position % 8),
+            None => load_last_word(self.bytes, position),
+        }
+    }
+
+    /// Fills `words` with the next bits.
+    #[inline(always)]
+    fn peek_words(mut self, words: &mut [u64]) {
+        let (start, offset) = (self.position / 8, self.position % 8);
+        let Some(bytes) = self.bytes.get(start..=start + size_of_val(words)) else {
+            return words.fill_with(|| self.read_word(u64::BITS));
+        };
+        for ((word, first), last) in words.iter_mut().zip(bytes.as_chunks().0).zip(bytes[1..].as_chunks().0) {
+            *word = u64::from_le_bytes(*first) >> offset | u64::from_le_bytes(*last) << (8 - offset);
+        }
     }
 
     /// `count` is 1 to 64.
@@ -240,10 +258,12 @@ impl BitReader<'_> {
             return 0;
         }
         let fold_count = self.read_bits(FOLD_COUNT_BITS);
-        let count_words = |fold_count: u64| length.div_ceil(LANE_COUNT << fold_count);
-        for (word, count) in plane[..count_words(fold_count)].iter_mut().zip(iterate_word_lengths(length)) {
-            *word = self.read_bits(count);
-        }
+        let count_words = |fold_count: u64| (((length - 1) / LANE_COUNT) >> fold_count) + 1;
+        let (root, bit_count) =
+            (&mut plane[..count_words(fold_count)], length.min(LANE_COUNT * count_words(fold_count)));
+        self.peek_words(root);
+        self.position += bit_count;
+        truncate_plane(root, bit_count);
         for half_count in (1..=fold_count).rev().map(count_words) {
             let (first, second) = plane.split_at_mut(half_count);
             // In one loop, the position of each word would depend on the previous word's deposit.
@@ -256,9 +276,8 @@ impl BitReader<'_> {
                 *second |= self.read_selected_bits(simd, *first);
             }
         }
-        let last_index = count_words(0) - 1;
-        plane[last_index] = truncate_bits(plane[last_index], (length - last_index * LANE_COUNT) as u32);
-        count_ones(&plane[..=last_index])
+        truncate_plane(plane, length);
+        count_ones(&plane[..count_words(0)])
     }
 
     /// Returns `None` if the magnitude is out of range.

@@ -120,7 +120,7 @@ pub fn accumulate_levels(sums: &mut [i64], levels: RunLevels, factor: i64) {
 
 /// Adds `multiply` of each level and its run's factor, and reads and writes each sum once.
 #[inline(always)]
-fn accumulate_runs(sums: &mut [i64], runs: &[(&[i8], i64)], multiply: impl Fn(i64, i64) -> i64) {
+fn accumulate_runs<F: Copy>(sums: &mut [i64], runs: &[(&[i8], F)], multiply: impl Fn(i64, F) -> i64) {
     const GROUP_LENGTH: usize = 32;
     let (groups, last_sums) = sums.as_chunks_mut::<GROUP_LENGTH>();
     for (index, group) in groups.iter_mut().enumerate() {
@@ -143,13 +143,13 @@ fn accumulate_runs(sums: &mut [i64], runs: &[(&[i8], i64)], multiply: impl Fn(i6
 #[multiversion(targets("x86_64+avx512f+avx512dq", "x86_64+avx2"))]
 pub fn accumulate_narrow_levels(sums: &mut [i64], runs: &[(&[i8], i64)]) {
     // A step has 8 significant bits. AVX2 multiplies 32-bit numbers in one instruction, and 64-bit ones in seven.
-    let get_shift = |factor: i64| factor.trailing_zeros() % i64::BITS;
-    if runs.iter().all(|(_, factor)| i32::try_from(factor >> get_shift(*factor)).is_ok()) {
-        accumulate_runs(sums, runs, |level, factor| {
-            (level * i64::from((factor >> get_shift(factor)) as i32)) << get_shift(factor)
-        })
-    } else {
-        accumulate_runs(sums, runs, i64::wrapping_mul)
+    let split_factor = |factor: i64| {
+        let shift = factor.trailing_zeros() % i64::BITS;
+        Some((i32::try_from(factor >> shift).ok()?, shift))
+    };
+    match runs.iter().map(|(levels, factor)| Some((*levels, split_factor(*factor)?))).collect::<Option<Vec<_>>>() {
+        Some(runs) => accumulate_runs(sums, &runs, |level, (factor, shift)| (level * i64::from(factor)) << shift),
+        None => accumulate_runs(sums, runs, i64::wrapping_mul),
     }
 }
 
