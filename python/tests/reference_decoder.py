@@ -1,6 +1,7 @@
 """A decoder that follows docs/encodings.md, for the methods that a quantized transfer uses. Values are f32 bits."""
 
 import io
+import math
 import struct
 import zlib
 
@@ -77,23 +78,63 @@ def decode_stream(reader, count, read_value, base=None):
     return values + remainder
 
 
-def decode_levels(reader, count, base):
-    codes = []
+def decode_huffman_levels(reader, count):
+    stream_count, levels = count - count % LANE_COUNT if count >= 768 else 0, []
+    for _ in range(count - stream_count):
+        level = read_number(reader, "b")
+        levels.append(read_number(reader, "I") if level == -128 else level & WORD_MASK)
+    levels = (decode_stream(reader, stream_count, read_level) if stream_count else []) + levels
+    return np.array(levels, np.uint32).view(np.int32)
+
+
+def decode_plane_levels(reader, block_lengths):
+    bits, levels = io.BytesIO(np.unpackbits(np.frombuffer(reader.read(), np.uint8), bitorder="little")), []
+
+    def read_bits(count):
+        return np.frombuffer(bits.read(count), bool)
+
+    def read_integer(bit_count):
+        return sum(int(bit) << index for index, bit in enumerate(read_bits(bit_count)))
+
+    def read_plane(length):
+        if not read_integer(1) or not length:
+            return np.zeros(length, bool)
+        widths = [64 * math.ceil(length / (64 << index)) for index in range(read_integer(3) + 1)]
+        union = np.pad(read_bits(min(length, widths[-1])), (0, 64))
+        for width in reversed(widths[1:]):
+            first, second = np.zeros(width, bool), union[:width].copy()
+            first[second] = read_bits(second.sum())
+            second[first] = read_bits(first.sum())
+            union = np.concatenate([first, second])
+        return union[:length]
+
+    for length in (min(8192, total - start) for total in block_lengths for start in range(0, total, 8192)):
+        levels.append(tile := read_plane(length).astype(np.int32))
+        indexes = np.flatnonzero(tile)
+        negative_indexes = indexes[read_bits(len(indexes))]
+        for magnitude in 2, 3:
+            tile[indexes := indexes[read_plane(len(indexes))]] = magnitude
+        for index in indexes:
+            zero_count = next(count for count in range(8) if read_integer(1))
+            tile[index] = 2**zero_count + read_integer(zero_count) + 2
+        tile[negative_indexes] *= -1
+    assert len(bits.read()) < 8
+    return np.concatenate(levels)
+
+
+def decode_levels(reader, count, base, has_planes):
+    codes, block_lengths = [], []
     while len(codes) < count:
-        codes += read_number(reader, "H") * [read_number(reader, "H")]
+        length, code = read_number(reader, "H"), read_number(reader, "H")
+        codes += length * [code]
+        block_lengths += [length] if code not in (0, 0xFFFF) else []
     codes, output = np.array(codes, np.uint32), np.zeros(count, np.uint32)
     is_exact = codes == 0xFFFF
     if is_exact.any():
         output[is_exact] = decode_frame(reader.read(read_number(reader, "I")), None if base is None else base[is_exact])
     has_level = ~is_exact & (codes != 0)
     steps = (codes[has_level] << 16).view(np.float32)
-    stream_count = len(steps) - len(steps) % LANE_COUNT if len(steps) >= 768 else 0
-    levels = []
-    for _ in range(len(steps) - stream_count):
-        level = read_number(reader, "b")
-        levels.append(read_number(reader, "I") if level == -128 else level & WORD_MASK)
-    levels = (decode_stream(reader, stream_count, read_level) if stream_count else []) + levels
-    levels = np.array(levels, np.uint32).view(np.int32)
+    levels = decode_plane_levels(reader, block_lengths) if has_planes else decode_huffman_levels(reader, len(steps))
     if base is not None:
         quotients = base[has_level].view(np.float32) * (1 / steps)
         levels += np.rint(np.where(abs(quotients) < 2**21, quotients, 0)).astype(np.int32)
@@ -105,7 +146,7 @@ def decode_frame(frame, base=None):
     version, method, count, checksum = struct.unpack_from("<BBII", frame)
     reader = io.BytesIO(frame[10:])
     if method >= 6:
-        values = decode_levels(reader, count, base if method == 7 else None)
+        values = decode_levels(reader, count, base if method in (7, 9) else None, method >= 8)
     elif method == 0:
         values = np.frombuffer(reader.read(), "<u4")
     else:

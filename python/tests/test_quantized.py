@@ -4,6 +4,7 @@ import json
 import ssl
 import subprocess
 import tomllib
+from functools import partial
 from http.client import HTTPSConnection
 
 import numpy as np
@@ -14,6 +15,7 @@ from safetensors.numpy import load_file, save_file
 import moefed
 import moefed.torch
 from plain_model import create_plain_model, export_tensors, run_training_step
+from private_sites import ClinicModel, create_patients
 from reference_decoder import decode_frame
 
 HIDDEN_WIDTH = 8192
@@ -63,29 +65,57 @@ def test_cli_round_is_recorded_audited_and_repeatable(cluster, tmp_path):
     assert np.array_equal(copy["gate.weight"], published["gate.weight"])
 
 
-def test_downloads_over_http_follow_the_documented_format_and_rounding(cluster):
+def fetch_body(cluster, path, feature_level=4):
     config = tomllib.loads((config_path := cluster.get_site_config(0)).read_text())
     context = ssl.create_default_context(cafile=config_path.parent / config["connection"]["ca_file"])
+    connection = HTTPSConnection(config["connection"]["addresses"][0], context=context)
+    headers = {"Authorization": f"Bearer {config['token']}", "moefed-feature-level": feature_level}
+    connection.request("GET", path, headers=headers | {"Connection": "close"})
+    return connection.getresponse().read()
 
-    def fetch_body(path):
-        connection = HTTPSConnection(config["connection"]["addresses"][0], context=context)
-        connection.request("GET", path, headers={"Authorization": f"Bearer {config['token']}", "Connection": "close"})
-        return connection.getresponse().read()
 
-    def fetch_copy(version, held=None, held_query=""):
-        stripe_hash = json.loads(fetch_body(f"/v1/versions/{version}"))["experts"]["0"][0]
-        body = fetch_body(f"/v1/weights/1/{stripe_hash}?format=quantized{held_query}")
-        precision = int.from_bytes(body[32:40], "little")
-        return decode_frame(body[40:], held), f"&held={stripe_hash}&held_precision={precision}"
+def fetch_copy(cluster, version, held=None, held_query="", feature_level=4):
+    """Return the first stripe of expert 0, the query that names it as held, and its encoding."""
+    stripe_hash = json.loads(fetch_body(cluster, f"/v1/versions/{version}"))["experts"]["0"][0]
+    body = fetch_body(cluster, f"/v1/weights/1/{stripe_hash}?format=quantized{held_query}", feature_level)
+    precision = int.from_bytes(body[32:40], "little")
+    return decode_frame(body[40:], held), f"&held={stripe_hash}&held_precision={precision}", body[40:]
 
-    with moefed.Site(config_path) as site:
+
+def test_downloads_over_http_follow_the_documented_format_and_rounding(cluster):
+    with moefed.Site(cluster.get_site_config(0)) as site:
         site.submit(0, generate_deltas(site.sync([0]).read_weights([0])), {0: 1})
     # The stripe holds the vector and the beginning of the matrix.
-    vector, matrix = np.split(fetch_copy(cluster.close_round(), *fetch_copy(0))[0].view(np.float32), [HIDDEN_WIDTH])
+    copy, *_ = fetch_copy(cluster, cluster.close_round(), *fetch_copy(cluster, 0)[:2])
+    vector, matrix = np.split(copy.view(np.float32), [HIDDEN_WIDTH])
     previous, weights = (export_arrays(cluster, version)[MATRIX].ravel()[: matrix.size] for version in (0, 1))
     step = 2 ** np.floor(np.log2(2 * abs(weights - previous).mean()))
     assert np.array_equal(matrix, np.rint(weights / step) * step)
     assert np.array_equal(vector, export_arrays(cluster, 1)[VECTOR])
+
+
+def test_private_steps_and_their_versions_are_rounded_coarsely_for_callers_of_each_level(start_cluster):
+    cluster = start_cluster((create_model := partial(ClinicModel, hidden_width=HIDDEN_WIDTH))(), "--backbone=shared")
+    policy, (held, held_query, _) = moefed.torch.UploadPolicy(encoding="quantized"), fetch_copy(cluster, 0)
+    with moefed.torch.Site(cluster.get_site_config(0), create_model, policy, weights_format="quantized") as site:
+        for _ in range(2):
+            (training_round := next(site.iterate_rounds())).train_patients(
+                create_patients(60), ClinicModel.compute_loss
+            )
+            receipt, version = training_round.submit(), cluster.close_round()
+            old_copy, _, old_encoded = fetch_copy(cluster, version, held, held_query)
+            held, held_query, encoded = fetch_copy(cluster, version, held, held_query, feature_level=5)
+            assert (old_encoded[1], encoded[1]) == (7, 9)
+            assert np.array_equal(held, old_copy)
+    assert 8 * training_round.upload.encoded_bytes < 1.7 * 13 * HIDDEN_WIDTH * len(receipt.selection.tokens)
+    assert cluster.run_command("audit", "--version=2")["matches"]
+    matrix = held.view(np.float32)[HIDDEN_WIDTH:]
+    previous, weights = (export_arrays(cluster, version)[MATRIX].ravel()[: matrix.size] for version in (1, 2))
+    step = 2 ** np.floor(np.log2(6 * abs(weights - previous).mean()))
+    assert np.array_equal(matrix, np.rint(weights / step) * step)
+    cluster.run_command("model", "revert", "--version=0")
+    copy, *_ = fetch_copy(cluster, 3, held, held_query, feature_level=5)
+    assert np.array_equal(copy, fetch_copy(cluster, 0)[0])
 
 
 def test_lost_cache_file_is_replaced_by_the_same_copy_after_the_last_update_is_released(cluster):
