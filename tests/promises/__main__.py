@@ -1,6 +1,7 @@
 """Runs a local cluster under faults and checks its promises. The exit status is 1 after a violation."""
 
 import argparse
+import math
 import os
 import shutil
 import sys
@@ -11,10 +12,16 @@ from pathlib import Path
 from .checks import find_violations
 from .history import load_events, select_events
 from .large import list_kill_stages
-from .run import record_histories
+from .run import CLUSTER_NAMES, record_histories
 
 MIN_SITE_COUNT = 4
 PRINTED_EVIDENCE_COUNT = 3
+
+
+def measure_next_publication(events, start):
+    reads = select_events(events, "read", status=200)
+    version = max((read["output"]["version"] for read in reads if read["start"] < start), default=0)
+    return min((read["end"] for read in reads if read["output"]["version"] > version), default=math.inf) - start
 
 
 def print_summary(history_name, events):
@@ -23,6 +30,9 @@ def print_summary(history_name, events):
     rounds = {event["output"]["round"] for event in select_events(events, "record", status=200)}
     print(f"{history_name}: {len(rounds)} versions; events: {dict(Counter(event['kind'] for event in events))}")
     print(f"verdicts: {dict(verdicts)}")
+    if failures := select_events(events, "failure"):
+        delays = sorted(measure_next_publication(events, failure["start"]) for failure in failures)
+        print(f"seconds from each failure to the next version: {' '.join(f'{delay:.1f}' for delay in delays)}")
     if stages := Counter(list_kill_stages(events)):
         print(f"first kills of large submissions: {dict(stages)}")
     if failovers := [f"{it['mode']} {it['end'] - it['start']:.1f} s" for it in select_events(events, "failover")]:
@@ -35,6 +45,7 @@ def main():
     parser.add_argument("--seed", type=int, default=1, help="selects the faults and the sites' behaviour")
     parser.add_argument("--duration", type=float, default=120, help="seconds of faults; each kind runs at least once")
     parser.add_argument("--sites", type=int, default=16, help=f"at least {MIN_SITE_COUNT}")
+    parser.add_argument("--clusters", nargs="+", choices=CLUSTER_NAMES, default=CLUSTER_NAMES, help="default: all")
     parser.add_argument("--history", type=Path, help="check this history.jsonl instead of running a cluster")
     arguments = parser.parse_args()
     directory = None
@@ -49,7 +60,9 @@ def main():
         print(f"seed {arguments.seed}: running in {directory}, which is kept after a violation", flush=True)
         # Nodes restart from a copy, so that a rebuild cannot replace the binary during the run.
         binary = shutil.copy(binary, directory / "moefed")
-        histories = record_histories(binary, directory, arguments.seed, arguments.sites, arguments.duration)
+        histories = record_histories(
+            binary, directory, arguments.seed, arguments.sites, arguments.duration, arguments.clusters
+        )
     violations = {}
     for history_name, events in histories.items():
         print_summary(history_name, events)
@@ -63,4 +76,5 @@ def main():
     return 1 if violations else 0
 
 
-sys.exit(main())
+if __name__ == "__main__":
+    sys.exit(main())

@@ -132,6 +132,13 @@ def check_outages(analysis):
                 yield f"{event} succeeded during {outage}"
 
 
+def check_withheld_copies(analysis):
+    """P1, P3: a round is not published while a chunk's only copies are down, and the status names the chunk's site."""
+    for event in analysis.select_events("withheld_copies"):
+        if event["version"] != event["base_version"] or not any(event["site"] in it for it in event["problems"]):
+            yield f"expected version {event['base_version']} and a problem that names the site in {event}"
+
+
 def check_single_counting(analysis):
     """P2: a site counts at most once for each base."""
     counts = Counter((contribution["site"], contribution["base_version"]) for _, contribution in analysis.contributions)
@@ -385,6 +392,7 @@ def check_error_kinds(analysis):
         # Retention can release a version before these commands finish.
         **dict.fromkeys(("export", "audit", "revert"), frozenset({0, 3, 4})),
         "node_exit": {-signal.SIGKILL},
+        "node_termination": {0},
         **dict.fromkeys(("read", "record"), RETRYABLE_STATUSES | {200}),
         "manifest": RETRYABLE_STATUSES | {200, 404, 410},
     }
@@ -464,6 +472,7 @@ def check_restore(analysis):
 CHECKS = [
     check_acknowledged_submissions,
     check_outages,
+    check_withheld_copies,
     check_single_counting,
     check_contribution_origins,
     check_receipt_stability,

@@ -17,6 +17,7 @@ import subprocess
 import time
 import tomllib
 from collections import Counter
+from pathlib import Path
 
 from safetensors.numpy import save_file
 
@@ -29,18 +30,19 @@ MAX_STALENESS = 1
 PROGRESS_TIMEOUT_SECONDS = 240
 RETRYABLE_STATUSES = {None, 429, 503}
 KILL_POLL_SECONDS = 0.005
+BOOT_RECORD_DIRECTORY = Path(f"/dev/shm/moefed-{os.geteuid()}")
 
 
 class ProgressError(Exception):
     """The cluster did not reach an expected state although no fault was active."""
 
 
-def wait_until(get_result, description):
+def wait_until(get_result, description, interval_seconds=0.2):
     deadline = time.monotonic() + PROGRESS_TIMEOUT_SECONDS
     while not (result := get_result()):
         if time.monotonic() > deadline:
             raise ProgressError(f"timeout after {PROGRESS_TIMEOUT_SECONDS} s waiting for {description}")
-        time.sleep(0.2)
+        time.sleep(interval_seconds)
     return result
 
 
@@ -56,7 +58,7 @@ class Cluster:
         self.processes = {}
         self.network = RelayNetwork()
         self.settings, self.retained_rounds = "", None
-        self.capacities = {}
+        self.capacities, self.zones = {}, {}
         self.tokens = {}
 
     def is_port_free(self, port):
@@ -78,7 +80,7 @@ class Cluster:
             # The sites send counts and deltas at the limits of the merge rule, which must reach the sums.
             self.settings += "outlier_count_factor = 0\noutlier_rms_factor = 0\n"
         (self.directory / "sites.csv").write_text("\n".join(["site", *self.site_names]))
-        names = self.provision_nodes(INITIAL_NODE_COUNT)
+        names = self.provision_nodes(len(self.zones) or INITIAL_NODE_COUNT)
         late_node, lost_node, *other_nodes = random.Random(f"{seed}/creation").sample(names, len(names))
         for name in [lost_node, *other_nodes]:
             self.start_node(name)
@@ -121,6 +123,8 @@ class Cluster:
                 f'api_address = "{self.host}:{ports["public"]}"\napi_listen_address = "{self.host}:{ports["api"]}"\n'
                 f'peer_address = "{self.host}:{ports["relay"]}"\npeer_listen_address = "{self.host}:{ports["peer"]}"\n'
             )
+            if name in self.zones:
+                description += f'zone = "{self.zones[name]}"\n'
             if name in self.capacities:
                 description += f"capacity = {self.capacities[name]}\n"
         (self.directory / "cluster.toml").write_text(description)
@@ -143,6 +147,11 @@ class Cluster:
         shutil.rmtree(self.get_data_directory(name))
         self.get_data_directory(name).mkdir()
 
+    def remove_boot_record(self, name):
+        """Remove what a reboot of this stopped node's machine would."""
+        for path in BOOT_RECORD_DIRECTORY.glob(f"ledger-*-{self.host}:{self.ports[name]['relay']}"):
+            path.unlink()
+
     def get_running_nodes(self):
         return sorted(self.processes.copy())
 
@@ -158,6 +167,17 @@ class Cluster:
         for name, process in processes.items():
             self.history.record_event("node_exit", node=name, exit_status=process.wait())
 
+    def terminate_nodes(self, names):
+        """Send SIGTERM. A node that has not exited after the progress timeout is killed."""
+        processes, start = {name: self.processes.pop(name) for name in names}, time.monotonic()
+        for process in processes.values():
+            process.terminate()
+        for name, process in processes.items():
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                process.wait(PROGRESS_TIMEOUT_SECONDS)
+            process.kill()
+            self.history.record_event("node_termination", node=name, start=start, exit_status=process.wait())
+
     def pause_node(self, name):
         process = self.processes[name]
         process.send_signal(signal.SIGSTOP)
@@ -166,6 +186,8 @@ class Cluster:
 
     def resume_node(self, name):
         self.processes[name].send_signal(signal.SIGCONT)
+        if (exit_status := self.processes[name].returncode) is not None:
+            raise ProgressError(f"{name} ended with status {exit_status} while it was paused")
 
     def set_blocked_links(self, links):
         """Block the pairs of (connecting node, accepting node). No node may start or stop while any is blocked."""
@@ -187,6 +209,8 @@ class Cluster:
     def stop_cluster(self):
         self.kill_nodes(self.get_running_nodes())
         self.network.stop_relays()
+        for name in self.ports:
+            self.remove_boot_record(name)
 
     def run_command(self, *arguments, timeout_seconds=20, should_kill=None):
         """Run the CLI, and kill it once `should_kill(elapsed_seconds)` is true.

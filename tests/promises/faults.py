@@ -24,6 +24,7 @@ class FaultInjector:
         """`fault_names` selects a subset of the faults."""
         self.cluster = cluster
         self.random = random.Random(f"{seed}/faults")
+        self.reboot_random = random.Random(f"{seed}/reboots")
         self.corruptible_node = self.random.choice(cluster.get_running_nodes())
         self.departing_node = None
         self.faults = [
@@ -95,15 +96,19 @@ class FaultInjector:
         return node
 
     @contextlib.contextmanager
-    def keep_killed(self, names):
+    def keep_killed(self, names, reboot_probability=0.5):
+        """Each node's machine reboots with `reboot_probability`. Otherwise the node can resume on its boot record."""
         self.cluster.kill_nodes(names)
+        for name in names:
+            if self.reboot_random.random() < reboot_probability:
+                self.cluster.remove_boot_record(name)
         yield
         for name in self.random.sample(names, len(names)):
             self.cluster.start_node(name)
             time.sleep(self.random.choice([0, 0, 0.5]))
 
-    def restart_nodes(self, names):
-        with self.keep_killed(names):
+    def restart_nodes(self, names, reboot_probability=0.5):
+        with self.keep_killed(names, reboot_probability):
             self.hold_fault()
         return names
 
@@ -124,14 +129,14 @@ class FaultInjector:
         return names
 
     def kill_gate_replicas(self):
-        """Kill two replicas of a stripe that every submission needs."""
+        """Kill two replicas of a stripe that every submission needs. Only a substitute may end that outage."""
         replicas = self.wait_until_healthy()["gate"][0]["replicas"]
         names = self.random.sample(replicas, 2)
         with self.keep_killed(names):
             start = time.monotonic()
             time.sleep(2.5)
             end, status = time.monotonic(), self.cluster.get_status()
-            if status and status["gate"][0]["replicas"] == replicas:
+            if status and status["gate"][0]["replicas"] == replicas and not status["gate"][0].get("substitutes"):
                 self.cluster.history.record_event("outage", start=start, end=end, has_quorum=True)
         return names
 
@@ -236,11 +241,11 @@ class FaultInjector:
         return name, mode
 
     def resume_on_majority(self):
-        """Kill all nodes, and resume without one. The last restart ends the nodes' trust in their disks."""
+        """Reboot all nodes, and resume without one. The last restart ends the nodes' trust in their disks."""
         self.wait_until_healthy()
         name = self.choose_node()
         with self.keep_killed([name]):
-            self.kill_all()
+            self.restart_nodes(self.cluster.get_running_nodes(), reboot_probability=1)
             self.cluster.require_command("cluster", "resume", "--no-disk-was-restored")
             self.wait_for_publications(f"after a resume without {name}")
         self.kill_all()

@@ -1,11 +1,12 @@
-"""One run, on three clusters at once.
+"""One run, on four clusters at once.
 
 The small model's has a scripted phase that produces each verdict, a concurrent phase with faults, a final phase and a
-restore. The large model's has the workload of `large.py` and the same final phase. So does the third,
-with the workload of `training.py`.
+restore. The large model's has the workload of `large.py` and the same final phase. So do the others,
+with the workloads of `training.py` and `zones.py`.
 """
 
 import contextlib
+import functools
 import multiprocessing
 import shutil
 import threading
@@ -22,7 +23,10 @@ from .observer import Observer
 from .sites import Site
 from .training import SITE_COUNT as TRAINING_SITE_COUNT
 from .training import TrainingWorkload
+from .zones import SITE_COUNT as ZONES_SITE_COUNT
+from .zones import ZONES, PunctualSite, ZoneFaultInjector
 
+CLUSTER_NAMES = ("small", "large", "training", "zones")
 POLLER_COUNT = 3
 LARGE_SITE_COUNT = 3
 
@@ -89,7 +93,7 @@ def run_scripted_phase(cluster, sites, observer):
     first.sync_experts(range(EXPERT_COUNT))
 
 
-def run_fault_phase(cluster, sites, observer, seed, duration_seconds, fault_names=None):
+def run_fault_phase(cluster, sites, observer, injector, duration_seconds):
     stop_event = threading.Event()
     tasks = [site.run_until_stopped for site in sites] + [observer.follow_versions]
     tasks += [observer.poll_round] * POLLER_COUNT
@@ -97,7 +101,7 @@ def run_fault_phase(cluster, sites, observer, seed, duration_seconds, fault_name
     with ThreadPoolExecutor(len(tasks)) as executor:
         futures = [executor.submit(task, stop_event) for task in tasks]
         try:
-            FaultInjector(cluster, seed, fault_names).inject_faults(duration_seconds)
+            injector.inject_faults(duration_seconds)
         finally:
             stop_event.set()
         for future in futures:
@@ -218,7 +222,7 @@ def record_small_history(binary, directory, seed, site_count, duration_seconds):
         cluster.create_cluster(seed, retained_rounds=2 + seed % 3, replace_node_after="6s")
         run_scripted_phase(cluster, sites, observer)
         if duration_seconds is not None:
-            run_fault_phase(cluster, sites, observer, seed, duration_seconds)
+            run_fault_phase(cluster, sites, observer, FaultInjector(cluster, seed), duration_seconds)
         run_final_phase(cluster, sites, observer)
         observer.scan_node_files()
         run_restore_phase(cluster, sites, observer)
@@ -248,17 +252,40 @@ def record_training_history(binary, directory, seed, duration_seconds):
         cluster.create_cluster(seed, retained_rounds=1000, replace_node_after="1h", refuses_outliers=True)
         workload.run_scripted_phase()
         with workload.run_training_sites():
-            run_fault_phase(cluster, workload.sites, observer, seed, duration_seconds, workload.FAULT_NAMES)
+            injector = FaultInjector(cluster, seed, workload.FAULT_NAMES)
+            run_fault_phase(cluster, workload.sites, observer, injector, duration_seconds)
         run_final_phase(cluster, workload.sites, observer)
         workload.record_results(observer.markers)
     return load_events(cluster.history.path)
 
 
-def record_histories(binary, directory, seed, site_count, duration_seconds):
-    """Run the three clusters and return their events, by the name of their subdirectory."""
-    # In a thread, the small cluster's sites would delay the kills of the large one.
-    with ProcessPoolExecutor(2, multiprocessing.get_context("spawn")) as executor:
-        large_history = executor.submit(record_large_history, binary, directory / "large", seed, duration_seconds)
-        training = executor.submit(record_training_history, binary, directory / "training", seed, duration_seconds)
-        small_events = record_small_history(binary, directory / "small", seed, site_count, duration_seconds)
-        return {"small": small_events, "large": large_history.result(), "training": training.result()}
+def record_zones_history(binary, directory, seed, duration_seconds):
+    """Run a cluster in the new `directory` and return its events. With an even `seed`, stripes leave failed nodes."""
+    directory.mkdir()
+    cluster = Cluster(binary, directory, History(directory / "history.jsonl"), ZONES_SITE_COUNT, SMALL_LAYOUT)
+    cluster.zones = ZONES
+    sites, observer = [PunctualSite(cluster, name, seed) for name in cluster.site_names], Observer(cluster, seed)
+    with supervise_cluster(cluster):
+        cluster.create_cluster(seed, retained_rounds=2, replace_node_after="1h" if seed % 2 else "10s")
+        injector = ZoneFaultInjector(cluster, seed, sites, is_quick=not duration_seconds)
+        injector.run_scripted_faults(sites[0])
+        run_fault_phase(cluster, sites, observer, injector, duration_seconds)
+        run_final_phase(cluster, sites, observer)
+    return load_events(cluster.history.path)
+
+
+def record_histories(binary, directory, seed, site_count, duration_seconds, cluster_names=CLUSTER_NAMES):
+    """Run the named clusters and return their events, by the name of their subdirectory."""
+    recorders = {
+        "small": functools.partial(record_small_history, site_count=site_count),
+        "large": record_large_history,
+        "training": record_training_history,
+        "zones": record_zones_history,
+    }
+    # In threads, the sites of one cluster would delay the kills of another.
+    with ProcessPoolExecutor(len(cluster_names), multiprocessing.get_context("spawn")) as executor:
+        futures = {
+            name: executor.submit(recorders[name], binary, directory / name, seed, duration_seconds=duration_seconds)
+            for name in cluster_names
+        }
+        return {name: future.result() for name, future in futures.items()}

@@ -10,7 +10,7 @@ from . import checks, training_checks
 from .history import select_events
 from .large import list_resumptions
 from .model import SMALL_LAYOUT, sample_matrices
-from .run import record_histories, record_small_history
+from .run import CLUSTER_NAMES, record_histories, record_small_history
 from .training import MIN_RECORDS, RESERVATION_OWNER, RESERVED_EXPERT
 
 
@@ -31,7 +31,7 @@ def fault_histories(binary, tmp_path_factory):
     return histories
 
 
-@pytest.mark.parametrize("history_name", ["small", "large", "training"])
+@pytest.mark.parametrize("history_name", CLUSTER_NAMES)
 def test_promises_hold_under_every_fault(fault_histories, history_name):
     assert checks.find_violations(fault_histories[history_name]) == {}
 
@@ -526,12 +526,35 @@ TRAINING_MUTATIONS = {
 }
 
 
+def publish_without_withheld_chunks(events):
+    select_events(events, "withheld_copies")[0]["version"] += 1
+
+
+def omit_withheld_chunks_from_status(events):
+    select_events(events, "withheld_copies")[1]["problems"].clear()
+
+
+def acknowledge_without_any_replica(events):
+    select_events(events, "submit")[0]["exit_status"] = 0
+
+
+def crash_at_sigterm(events):
+    select_events(events, "node_termination")[0]["exit_status"] = 101
+
+
+ZONES_MUTATIONS = {
+    checks.check_withheld_copies: [publish_without_withheld_chunks, omit_withheld_chunks_from_status],
+    checks.check_outages: [acknowledge_without_any_replica],
+    checks.check_error_kinds: [crash_at_sigterm],
+}
+
+
 def list_cases(mutations):
     return [(check, mutation) for check in mutations for mutation in mutations[check]]
 
 
 def test_every_check_has_planted_defect():
-    assert MUTATIONS.keys() | LARGE_MUTATIONS.keys() | TRAINING_MUTATIONS.keys() == set(checks.CHECKS)
+    assert {*MUTATIONS, *LARGE_MUTATIONS, *TRAINING_MUTATIONS, *ZONES_MUTATIONS} == set(checks.CHECKS)
 
 
 @pytest.mark.parametrize(("check", "mutate_history"), list_cases(MUTATIONS))
@@ -552,5 +575,12 @@ def test_check_detects_planted_defect_in_large_history(fault_histories, check, m
 @pytest.mark.parametrize(("check", "mutate_history"), list_cases(TRAINING_MUTATIONS))
 def test_check_detects_planted_defect_in_training_history(fault_histories, check, mutate_history):
     events = copy.deepcopy(fault_histories["training"])
+    mutate_history(events)
+    assert list(check(checks.Analysis(events)))
+
+
+@pytest.mark.parametrize(("check", "mutate_history"), list_cases(ZONES_MUTATIONS))
+def test_check_detects_planted_defect_in_zones_history(fault_histories, check, mutate_history):
+    events = copy.deepcopy(fault_histories["zones"])
     mutate_history(events)
     assert list(check(checks.Analysis(events)))
