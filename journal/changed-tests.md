@@ -164,3 +164,11 @@ See [private-round.md](private-round.md). A kill before that time now discards t
 | `consensus`: `concurrent_read_barriers_share_requests` | Counts `ballot` requests, and 100 barriers may share one query instead of exactly two | Barriers ask the voters directly |
 | `recovery_model`: `is_minority` | Half of an even number of voters may be damaged, which is stricter | There can be four voters |
 | System: the expected failures V14, QA2 and PA3 | With a process restart all three must pass. V14 and QA2 also run with a reboot, as expected failures | |
+
+## Changed for zones and failover
+
+| Test | Change | Rule |
+|---|---|---|
+| `client`: `site_abandons_its_request_to_a_silent_node` | Expects the answer within 0.5 s of a 1.5 s pause, instead of a retry with the cause "is down" at any time | A small request is repeated once its node's probe is overdue, before the node counts as down |
+| `https-server`: `stalled_bulk_connection_fails_without_a_timeout_of_another_connection`, expected to fail | Replaced by `reported_stall_replaces_a_connection_only_if_that_has_been_silent` and the system test `test_upload_leaves_a_stalled_tunnel` | The client reports a stall, because only it knows the link's rate (W11b) |
+| `server`: `submissions_complete_in_a_severe_congestion_of_all_links` | No longer expected to fail, and runs 2 of its 30 trials. All 30 passed once, in 9 minutes | The send window follows the link's rate (M2b) |

@@ -99,7 +99,11 @@ def start_workload(
 
 def run_workload(arguments: argparse.Namespace, directory: Path) -> None:
     workload = run_command(f"{arguments.binary} simulate --print-workload {' '.join(arguments.workload_options)}")
-    with start_workload(arguments.binary, directory, workload, [""] * arguments.nodes) as run_rounds:
+    encodings = "--encoding quantized --weights-format quantized" if arguments.quantized else ""
+    node_options = [f'zone = "zone-{index % 3}"' if arguments.zones else "" for index in range(arguments.nodes)]
+    with start_workload(
+        arguments.binary, directory, workload, node_options, arguments.resources, encodings
+    ) as run_rounds:
         for index, mbps in enumerate(arguments.node_mbps):
             limit_link(index, mbps, mbps)
         for index in select_slow_nodes(arguments, directory):
@@ -114,7 +118,8 @@ def print_report(path: Path) -> None:
         print(f"round {index}: wall {record['wall_seconds']:.1f} p99 {record['p99_overhead_seconds']:.2f} ({phases})")
     print(
         f"p99 {report['overhead_seconds']['p99']:.2f} s, on time {report['on_time_fraction']}, "
-        f"{report['upload_bits_per_parameter']:.2f} bits a parameter, {len(report['violations'])} violations"
+        f"{report['upload_bits_per_parameter']:.2f} bits a parameter, {len(report['violations'])} violations, "
+        f"{report.get('repeated_upload_fraction', 0):.2%} of the uploads repeated"
     )
 
 
@@ -126,6 +131,9 @@ def main() -> None:
     parser.add_argument("--slow", choices=["none", "leader", "follower", "two"], default="follower")
     parser.add_argument("--slow-mbps", type=int, default=160)
     parser.add_argument("--outbound-only", action="store_true")
+    parser.add_argument("--quantized", action="store_true")
+    parser.add_argument("--zones", action="store_true", help="put the nodes in three zones")
+    parser.add_argument("--resources", default="", help="lines of the nodes' resources table")
     parser.add_argument("--close-early", action="store_true")
     parser.add_argument("--directory", type=Path)
     parser.add_argument("workload_options", nargs="+")

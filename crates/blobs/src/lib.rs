@@ -21,6 +21,7 @@ mod replica;
 mod replication;
 mod replication_delays;
 mod scrub;
+mod send_window;
 mod weights;
 
 pub use batching::STORE_BATCH;

@@ -6,12 +6,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use moefed_platform::run_hedged_attempts;
+use moefed_protocol::api::DISTANCE_TOLERANCE;
 use moefed_protocol::{ApiError, NodeId, StripePlacement};
 use moefed_rpc::{CallError, Method, Payload, Rpc};
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio::sync::watch;
 
 use crate::catalog::Catalog;
+use crate::send_window::{SendWindow, WindowPermit};
 
 pub const STORE_BLOB: Method<Payload, Bytes> = Method::for_payload("shard/store/");
 pub const READ_BLOB: Method<Payload, Bytes> = Method::for_payload("shard/read/");
@@ -19,8 +21,6 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// A read goes to the next replica too when the previous one has not answered within this time, plus twice the
 /// usual duration of a read. If this node's own link is slow, a second copy would only slow it further.
 const HEDGE_DELAY: Duration = Duration::from_millis(300);
-/// Payload bytes that may be in flight to one peer, and so in that peer's memory: 600 MB/s if a write takes 20 ms.
-const SEND_WINDOW_BYTES: usize = 12 << 20;
 
 /// The failure detector's verdicts. Down and slow nodes are read from last, and down ones are not waited for. No result
 /// depends on either set.
@@ -35,7 +35,7 @@ pub struct Peers {
     pub catalog: Arc<dyn Catalog>,
     pub rpc: Arc<Rpc>,
     health: watch::Receiver<PeerHealth>,
-    send_windows: Mutex<BTreeMap<NodeId, Arc<Semaphore>>>,
+    send_windows: Mutex<BTreeMap<NodeId, Arc<SendWindow>>>,
     /// A moving average.
     read_duration: Mutex<Duration>,
 }
@@ -55,10 +55,13 @@ impl Peers {
         let _ = self.health.clone().wait_for(|health| nodes.is_subset(&health.down_nodes)).await;
     }
 
-    pub async fn reserve_send_window(&self, node: NodeId, payload_bytes: usize) -> OwnedSemaphorePermit {
-        let create_window = || Arc::new(Semaphore::new(SEND_WINDOW_BYTES));
-        let window = self.send_windows.lock().entry(node).or_insert_with(create_window).clone();
-        window.acquire_many_owned(payload_bytes as u32).await.expect("send windows are never closed")
+    pub fn get_round_trip(&self, node: NodeId) -> Duration {
+        self.rpc.round_trips.get_round_trip(node)
+    }
+
+    pub(crate) async fn reserve_send_window(&self, node: NodeId, payload_bytes: usize) -> WindowPermit {
+        let window = self.send_windows.lock().entry(node).or_default().clone();
+        window.reserve_bytes(payload_bytes).await
     }
 
     /// Calls `node`, which may be this node, at the address that the catalog has for it.
@@ -96,7 +99,8 @@ impl Peers {
     ) -> Result<T, ApiError> {
         let other_holders = placement.iterate_holders().filter(|node| *node != self.node_id);
         let (down_nodes, mut up_nodes): (Vec<_>, Vec<_>) = other_holders.partition(|node| self.is_down(*node));
-        up_nodes.sort_by_key(|node| self.health.borrow().slow_nodes.contains(node));
+        let get_distance_rank = |node| self.get_round_trip(node).div_duration_f64(DISTANCE_TOLERANCE) as u32;
+        up_nodes.sort_by_key(|node| (self.health.borrow().slow_nodes.contains(node), get_distance_rank(*node)));
         let hedge_delay = HEDGE_DELAY + 2 * *self.read_duration.lock();
         let read_until_outage = |node| {
             let read = read(node);

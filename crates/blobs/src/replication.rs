@@ -19,13 +19,8 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use crate::batching::CopyBatcher;
 use crate::blob_id::BlobId;
 use crate::peers::{Peers, STORE_BLOB};
-use crate::replication_delays::ReplicationDelays;
+use crate::replication_delays::{ReplicationDelays, compute_late_delay, compute_max_copy_duration};
 
-/// A copy that is not stored this long after the majority is late, and is left to repair if it has not been sent. Repair
-/// reads the chunk back from a disk, so a short wait is cheaper. Meanwhile the chunk counts against the upload memory.
-const LATE_DELAY: Duration = Duration::from_millis(250);
-/// A majority that takes longer than this is late. A site considers repeating its upload after twice as long.
-const MAX_MAJORITY_DURATION: Duration = Duration::from_millis(100);
 const PLACEMENT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 type LocalCopy = futures::future::BoxFuture<'static, Result<(), ApiError>>;
@@ -129,11 +124,13 @@ impl Replication {
             return Ok(BTreeSet::new());
         }
         let (mut has_timely_peer, mut is_blocked) = (false, false);
+        let round_trip = placement.iterate_holders().map(|node| peers.get_round_trip(node)).max().unwrap_or_default();
+        let max_duration = compute_max_copy_duration(round_trip);
         loop {
             let copy = tokio::select! {
                 biased;
                 copy = copies.next() => copy,
-                () = sleep_until(self.started_at + MAX_MAJORITY_DURATION + LATE_DELAY), if has_timely_peer && !is_blocked => {
+                () = sleep_until(self.started_at + max_duration + compute_late_delay(round_trip)), if has_timely_peer && !is_blocked => {
                     is_blocked = true;
                     let holders = placement.iterate_holders().filter(|node| !failed.contains(node) && !peers.is_down(*node));
                     holders.for_each(|node| delays.record_blocking_copy(node, !stored.contains(&node)));
@@ -143,12 +140,12 @@ impl Replication {
             let Some((node, result)) = copy else { break };
             let Err(error) = result else {
                 stored.insert(node);
-                has_timely_peer |= node != peers.node_id && self.started_at.elapsed() <= MAX_MAJORITY_DURATION;
+                has_timely_peer |= node != peers.node_id && self.started_at.elapsed() <= max_duration;
                 if placement.has_majority(|node| stored.contains(&node)) {
                     if has_timely_peer && !is_blocked {
                         placement.iterate_holders().for_each(|node| delays.record_blocking_copy(node, false));
                     }
-                    delays.record_majority(self.started_at.elapsed() > MAX_MAJORITY_DURATION);
+                    delays.record_majority(self.started_at.elapsed() > max_duration);
                     stored.iter().for_each(|node| delays.record_copy(*node, false));
                     let is_outstanding = |node: &NodeId| !stored.contains(node) && !failed.contains(node);
                     return Ok(placement.iterate_holders().filter(is_outstanding).collect());
@@ -181,7 +178,8 @@ impl Replication {
     ) {
         let Replicator { peers, delays, .. } = &self.replicator;
         outstanding.retain(|node| !peers.is_down(*node));
-        let deadline = Instant::now() + LATE_DELAY;
+        let round_trip = outstanding.iter().map(|node| peers.get_round_trip(*node)).max().unwrap_or_default();
+        let deadline = Instant::now() + compute_late_delay(round_trip);
         while !outstanding.is_empty()
             && let Ok(Some((node, _))) = timeout_at(deadline, copies.next()).await
         {
@@ -193,7 +191,7 @@ impl Replication {
 
     async fn send_copy(&self, node: NodeId, data: Bytes, local_copy: Option<LocalCopy>) -> CopyResult {
         let Replicator { peers, batcher, .. } = &self.replicator;
-        let _window = tokio::select! {
+        let window = tokio::select! {
             biased;
             window = peers.reserve_send_window(node, data.len()) => window,
             _ = self.cancellation.wait() => return (node, Err(ApiError::unavailable("the copy was cancelled"))),
@@ -204,6 +202,7 @@ impl Replication {
             // Boxed, so that the other copies need not allocate and move its state.
             None => Box::pin(peers.call_node(node, &STORE_BLOB, &self.blob.build_payload(data))).await.map(drop),
         };
+        window.record_result(result.is_ok(), peers.get_round_trip(node));
         (node, result)
     }
 }

@@ -16,6 +16,19 @@ const SAMPLE_LIFETIME: Duration = Duration::from_secs(1);
 /// Covers the copies that are still queued when the majorities are timely again.
 const OVERLOAD_LIFETIME: Duration = Duration::from_secs(4);
 
+/// Returns the duration from which a majority is late. A site considers repeating its upload after twice as long.
+/// `round_trip` is that of the farthest replica, which may first have to learn of the submission or open its TCP window.
+pub(crate) fn compute_max_copy_duration(round_trip: Duration) -> Duration {
+    Duration::from_millis(100) + 3 * round_trip
+}
+
+/// Returns the time after the majority from which a copy to a replica at `round_trip` is late, and is left to repair if it
+/// has not been sent. Repair reads the chunk back from a disk, so a short wait is cheaper. Meanwhile the chunk counts
+/// against the upload memory.
+pub(crate) fn compute_late_delay(round_trip: Duration) -> Duration {
+    Duration::from_millis(250) + 2 * round_trip
+}
+
 /// The moving average of the fraction of samples that were late.
 #[derive(Default)]
 struct LateFraction {

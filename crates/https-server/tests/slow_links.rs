@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use common::{Authority, build_request, start_server};
-use moefed_platform::{HttpsOptions, HttpsTransport, Lane, Link, LinkShape, Transport};
+use moefed_platform::{HttpsOptions, HttpsTransport, Lane, Link, LinkShape, TransferProgress, Transport};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -100,19 +100,26 @@ async fn stalled_bulk_connection_fails_with_the_control_connection() {
     echo_bulk_body(&client, 1).await;
 }
 
-/// Known issue W11b. The transport cannot distinguish this stall from a ping that waits in a buffer.
+/// The first request stays in flight, as beside a hedged attempt.
 #[tokio::test]
-#[should_panic(expected = "the request still waits on the stalled connection")]
-async fn stalled_bulk_connection_fails_without_a_timeout_of_another_connection() {
+async fn reported_stall_replaces_a_connection_only_if_that_has_been_silent() {
     let authority = Authority::create();
     let client = connect_through_relay(&authority, LinkShape { uplink_mbps: Some(1.0), ..LinkShape::default() }).await;
-    echo_bulk_body(&client, 1).await;
+    let send_request = |progress: &TransferProgress| {
+        let mut request = build_request(client.relay_address, "/echo", vec![0]);
+        request.extensions_mut().insert(Lane::Bulk);
+        request.extensions_mut().insert(progress.clone());
+        Box::pin(client.transport.send(request))
+    };
+    let (answered_progress, stalled_progress) = Default::default();
+    send_request(&answered_progress).await.unwrap();
     client.generation.fetch_add(1, Ordering::Relaxed);
-    let mut request = build_request(client.relay_address, "/echo", vec![0]);
-    request.extensions_mut().insert(Lane::Bulk);
-    tokio::time::pause();
-    let result = tokio::time::timeout(Duration::from_secs(80), client.transport.send(request)).await;
-    assert!(result.is_ok(), "the request still waits on the stalled connection after 80 s");
+    answered_progress.report_stall();
+    let mut stalled_request = send_request(&stalled_progress);
+    let result = tokio::time::timeout(Duration::from_millis(300), &mut stalled_request).await;
+    assert!(result.is_err(), "a connection that had answered was replaced");
+    stalled_progress.report_stall();
+    tokio::time::timeout(Duration::from_secs(10), echo_bulk_body(&client, 1)).await.unwrap();
 }
 
 #[tokio::test]

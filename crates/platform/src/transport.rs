@@ -1,9 +1,12 @@
 //! The network interface: one HTTP request and its response, both buffered.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use tokio::time::Instant;
+
+use crate::https::Liveness;
 
 /// Request extension that selects a connection, so that small messages never queue behind payloads.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -21,10 +24,22 @@ pub enum Lane {
 pub struct MaxConnectionCount(pub usize);
 
 /// Request extension through which the transport reports the body bytes that it has transferred so far.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Default)]
 pub struct TransferProgress {
     pub sent_bytes: Arc<AtomicU64>,
     pub received_bytes: Arc<AtomicU64>,
+    /// The shared connection that carries the request, and when it got the request.
+    pub(crate) connection: Arc<OnceLock<(Liveness, Instant)>>,
+}
+
+impl TransferProgress {
+    /// Tells the transport that the caller has waited too long. If the request's connection has received nothing
+    /// meanwhile, it gets no further request until it does. Those in flight continue.
+    pub fn report_stall(&self) {
+        if let Some((liveness, sent_at)) = self.connection.get() {
+            liveness.mark_stalled(*sent_at);
+        }
+    }
 }
 
 /// The stage at which a request failed. After `Interrupted` the server may have executed the request.

@@ -36,12 +36,27 @@ pub const FEATURE_LEVEL_HEADER: &str = "moefed-feature-level";
 pub const RESTORED_VERSION_HEADER: &str = "moefed-restored-version";
 /// Response header: the comma-separated ids of the nodes that a client should avoid. It is absent if there are none.
 pub const SLOW_NODES_HEADER: &str = "moefed-slow-nodes";
+/// Response header: the nodes that are down, in the same form.
+pub const DOWN_NODES_HEADER: &str = "moefed-down-nodes";
+/// Response header: the node's [`ClusterInfo::placement_epoch`].
+pub const PLACEMENT_EPOCH_HEADER: &str = "moefed-placement-epoch";
+
+/// Round trips that differ by less are equal for the choice of a replica.
+pub const DISTANCE_TOLERANCE: std::time::Duration = std::time::Duration::from_millis(10);
+
+/// A report that half of the nodes are down is not: its author may be the one that is cut off.
+pub fn is_down_report_credible(down_count: usize, node_count: usize) -> bool {
+    2 * down_count < node_count
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct NodeEndpoint {
     pub id: NodeId,
     pub name: String,
     pub api_address: String,
+    /// Empty if the node has none, and absent before release 0.4.0. A site prefers the zone with the least round trip.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -64,6 +79,9 @@ pub struct Liveness {
     /// behind a buffering proxy cannot observe that progress itself.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub upload_idle_ms: Option<u64>,
+    /// From this node to its farthest peer.
+    #[serde(default)]
+    pub peer_round_trip_ms: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

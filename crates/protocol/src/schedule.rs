@@ -12,10 +12,16 @@ use crate::{Version, quote_excerpt};
 /// Request header of a begin: by how many milliseconds the upload will miss its round's deadline, even at the site's
 /// best link rate. The close then does not wait for it. It is absent if the site expects to be on time, or cannot tell.
 pub const LATENESS_HEADER: &str = "moefed-lateness-ms";
+/// Request header of a begin, a chunk and a commit: how many requests the site has repeated since it learned of the latest
+/// version. If it is 0, the close does not wait for the site on account of a node that is down.
+pub const FAILOVER_COUNT_HEADER: &str = "moefed-failover-count";
 /// Response header: present while the cluster delays requests, so that a site does not take that for its link's rate.
 pub const CONGESTED_HEADER: &str = "moefed-congested";
 /// Response header: present while most nodes delay requests, so that repeating one on another node would gain nothing.
 pub const OVERLOADED_HEADER: &str = "moefed-overloaded";
+/// Response header: present while uploads hold over half of the node's memory for them. A site then keeps few chunks in
+/// flight, because a refused one is sent twice.
+pub const LOW_MEMORY_HEADER: &str = "moefed-low-memory";
 
 /// Written as `auto` or as a duration.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

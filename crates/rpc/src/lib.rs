@@ -4,6 +4,7 @@
 //! names its recipient, and any other node refuses it, because an address can pass to another node.
 
 mod method;
+mod round_trips;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,14 +12,24 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
-use moefed_platform::{Transport, TransportError};
+use moefed_platform::{Lane, MaxConnectionCount, Transport, TransportError};
 use moefed_protocol::{ApiError, ErrorCode, NodeId, NodeSpec, quote_excerpt};
 use parking_lot::RwLock;
 
 use crate::method::Envelope;
 pub use crate::method::{Method, Payload};
+pub use crate::round_trips::RoundTrips;
 
 const RECIPIENT_HEADER: &str = "moefed-recipient";
+/// With Linux's default send buffer a connection carries about 3 MB in a round trip, which is 750 MB/s at this one.
+const ROUND_TRIP_PER_CONNECTION: Duration = Duration::from_millis(4);
+const MAX_BULK_CONNECTION_COUNT: usize = 32;
+
+/// Returns the limit for payloads to a peer. The transport opens a further connection only while all others are in use.
+fn compute_bulk_connection_count(round_trip: Duration) -> MaxConnectionCount {
+    let count = round_trip.div_duration_f64(ROUND_TRIP_PER_CONNECTION).ceil() as usize;
+    MaxConnectionCount(count.clamp(1, MAX_BULK_CONNECTION_COUNT))
+}
 
 #[derive(Clone, Copy)]
 pub struct Recipient<'a> {
@@ -49,6 +60,7 @@ type Handler = Box<dyn Fn(&Rpc, Payload) -> Result<ResponseFuture, ApiError> + S
 /// Sends one node's calls, and serves those of the others.
 pub struct Rpc {
     pub node_id: NodeId,
+    pub round_trips: RoundTrips,
     cluster_id: String,
     address: String,
     transport: Arc<dyn Transport>,
@@ -58,7 +70,14 @@ pub struct Rpc {
 impl Rpc {
     pub fn new(cluster_id: &str, node_id: NodeId, address: &str, transport: Arc<dyn Transport>) -> Arc<Self> {
         let (cluster_id, address) = (cluster_id.into(), address.into());
-        Arc::new(Self { node_id, cluster_id, address, transport, handlers: RwLock::default() })
+        Arc::new(Self {
+            node_id,
+            round_trips: RoundTrips::default(),
+            cluster_id,
+            address,
+            transport,
+            handlers: RwLock::default(),
+        })
     }
 
     /// A call to this node bypasses the network. After an error the recipient may have executed the request.
@@ -80,6 +99,11 @@ impl Rpc {
             let builder = http::Request::post(format!("https://{address}{path}")).extension(method.lane);
             let mut request = builder.body(body).map_err(|error| TransportError::Dns(format!("{address}: {error}")))?;
             node_id.map(|node_id| request.headers_mut().insert(RECIPIENT_HEADER, node_id.0.into()));
+            if let (Lane::Bulk, Some(node_id)) = (method.lane, node_id) {
+                request
+                    .extensions_mut()
+                    .insert(compute_bulk_connection_count(self.round_trips.get_round_trip(node_id)));
+            }
             self.transport.send(request).map(|response| parse_response(response?)).right_future()
         };
         let body = tokio::time::timeout(timeout, response).await.map_err(|_| CallError::Timeout(timeout))??;

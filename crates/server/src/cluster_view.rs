@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use http::{HeaderMap, HeaderValue};
 use moefed_blobs::PeerHealth;
-use moefed_protocol::api::SLOW_NODES_HEADER;
+use moefed_protocol::api::{DOWN_NODES_HEADER, SLOW_NODES_HEADER};
 use moefed_protocol::status::LostChunk;
 use moefed_protocol::{NodeId, StripeIndex, SubmissionId};
 use parking_lot::Mutex;
@@ -42,9 +42,13 @@ pub(crate) struct ClusterView {
 }
 
 impl ClusterView {
-    fn format_slow_nodes(&self) -> Option<HeaderValue> {
-        let ids: Vec<_> = self.slow_nodes.nodes.iter().map(ToString::to_string).collect();
-        (!ids.is_empty()).then(|| ids.join(",").try_into().expect("digits and commas are a valid header value"))
+    fn format_headers(&self) -> Vec<(&'static str, HeaderValue)> {
+        let format_header = |(name, nodes): (_, &BTreeSet<NodeId>)| {
+            let ids = Vec::from_iter(nodes.iter().map(ToString::to_string)).join(",");
+            (!ids.is_empty()).then(|| (name, ids.try_into().expect("digits and commas are a valid header value")))
+        };
+        let lists = [(SLOW_NODES_HEADER, &self.slow_nodes.nodes), (DOWN_NODES_HEADER, &self.down_nodes)];
+        lists.into_iter().filter_map(format_header).collect()
     }
 
     pub fn list_lost_stripes(&self, id: SubmissionId) -> Vec<StripeIndex> {
@@ -61,7 +65,7 @@ pub(crate) struct ViewTracker {
 #[derive(Default)]
 struct TrackedView {
     view: Arc<ClusterView>,
-    slow_nodes_header: Option<HeaderValue>,
+    headers: Vec<(&'static str, HeaderValue)>,
     leader: FailureDetector,
     down_since: BTreeMap<NodeId, Instant>,
 }
@@ -76,9 +80,9 @@ impl ViewTracker {
         self.tracked.lock().down_since.get(&node).map_or(Duration::ZERO, Instant::elapsed)
     }
 
-    pub fn insert_slow_nodes_header(&self, headers: &mut HeaderMap) {
-        if let Some(value) = &self.tracked.lock().slow_nodes_header {
-            headers.insert(SLOW_NODES_HEADER, value.clone());
+    pub fn insert_headers(&self, headers: &mut HeaderMap) {
+        for (name, value) in &self.tracked.lock().headers {
+            headers.insert(*name, value.clone());
         }
     }
 
@@ -115,7 +119,7 @@ impl ViewTracker {
         self.health.send_if_modified(|current| std::mem::replace(current, health) != *current);
         let get_down_time = |node: &NodeId| (*node, tracked.down_since.get(node).copied().unwrap_or_else(Instant::now));
         tracked.down_since = view.down_nodes.iter().map(get_down_time).collect();
-        (tracked.slow_nodes_header, tracked.view) = (view.format_slow_nodes(), view);
+        (tracked.headers, tracked.view) = (view.format_headers(), view);
     }
 }
 

@@ -23,6 +23,12 @@ impl FailureDetector {
         self.silent_tick_count >= DOWN_TICK_COUNT
     }
 
+    /// Returns whether more ticks have passed than between two answers of a healthy node at `round_trip`.
+    pub fn is_late(&self, round_trip: Duration) -> bool {
+        // The next heartbeat is sent at the first tick after an answer. Half a tick is left for the node's work.
+        self.silent_tick_count > 1 + (round_trip + TICK_INTERVAL / 2).div_duration_f64(TICK_INTERVAL) as u32
+    }
+
     pub fn record_tick(&mut self) {
         self.silent_tick_count = self.silent_tick_count.saturating_add(1);
     }

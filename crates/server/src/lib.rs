@@ -33,6 +33,7 @@ mod problems;
 mod replicated_ledger;
 mod request_metrics;
 mod response_cache;
+mod round_trips;
 mod runtime;
 mod shard;
 mod shutdown;

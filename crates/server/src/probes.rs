@@ -184,6 +184,8 @@ pub(crate) fn build_report(context: &NodeContext) -> NodeReport {
         // The weights that no replica has are yet to be imported.
         (disk.lost_blob_count, disk.lost_versions) = Default::default();
     }
+    let round_trip = context.rpc.round_trips.get_max_round_trip();
+    let has_stalled_barrier = context.ledger.has_stalled_barrier(round_trip);
     let mut report = NodeReport {
         disk,
         write_blocked_duration: None,
@@ -194,7 +196,7 @@ pub(crate) fn build_report(context: &NodeContext) -> NodeReport {
         capacity: context.config.capacity.unwrap_or_default(),
         feature_level: FeatureLevel::LATEST.into(),
         digest: *context.ledger.latest_digest.lock(),
-        load: context.ledger.read(|ledger| context.load.build_report(ledger, context.ledger.has_stalled_barrier())),
+        load: context.ledger.read(|ledger| context.load.build_report(ledger, has_stalled_barrier, round_trip)),
         is_stopping: context.shutdown.has_begun(),
         blocking_replicas: context.shard.list_blocking_replicas(),
     };

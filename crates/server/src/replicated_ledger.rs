@@ -213,8 +213,8 @@ impl ReplicatedLedger {
         *self.consensus.subscribe_leader().borrow()
     }
 
-    pub fn has_stalled_barrier(&self) -> bool {
-        self.barriers.is_stalled(self.get_leader(), BARRIER_FAILURE_LIFETIME)
+    pub fn has_stalled_barrier(&self, round_trip: Duration) -> bool {
+        self.barriers.is_stalled(self.get_leader(), BARRIER_FAILURE_LIFETIME, round_trip)
     }
 
     pub async fn wait_for_barrier(&self) -> Result<u64, ApiError> {

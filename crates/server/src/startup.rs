@@ -121,6 +121,7 @@ impl Node {
         if tuning.checks_invariants {
             spawn_essential(context.shard.clone().check_invariants());
         }
+        spawn_essential(crate::round_trips::measure_round_trips(context.clone()));
         spawn(send_notices(context.clone()));
         spawn(bootstrap_tokens.track_changes(context.clone()));
         spawn(track_restored_version(context.clone()));

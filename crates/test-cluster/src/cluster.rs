@@ -86,7 +86,6 @@ pub fn get_test_seed() -> u64 {
 }
 
 pub fn run_with_cluster(options: ClusterOptions, test: impl AsyncFnOnce(TestCluster)) {
-    crate::install_log_subscriber();
     run_simulation(get_test_seed(), async |simulation| {
         let cluster = TestCluster::start_empty(simulation, options).await;
         cluster.import_model(create_source(0)).await;
@@ -107,6 +106,7 @@ impl ClusterOptions {
 impl TestCluster {
     /// Returns the cluster with no node started.
     pub fn new(simulation: Simulation, options: ClusterOptions) -> Self {
+        crate::install_log_subscriber();
         let hosts = Hosts::new(simulation, options.node_count as usize + SPARE_HOST_COUNT);
         let transport = hosts.network.create_transport(OPERATOR);
         let admin_link = TestLink::new(transport.clone());

@@ -1,9 +1,13 @@
 """Sites behind forward proxies and reverse proxies."""
 
+import asyncio
 import codecs
+import contextlib
 import os
 import re
 import time
+
+import pytest
 
 import moefed
 from system.harness import Cluster, ForwardProxy, create_random_tensors, start_nginx
@@ -78,3 +82,38 @@ def test_site_replaces_stalled_tunnels():
         upload = site.submit_in_background(version, create_random_tensors(9, shape=(512, 512)), tokens)
         outcome = upload.wait().status if upload.is_done(45) else "still uploading"
     assert outcome == "accepted", f"after {time.monotonic() - start_time:.0f} s the submission is {outcome}"
+
+
+class UploadStallingProxy(ForwardProxy):
+    """While `is_armed`, each tunnel stops forwarding after 100 kB of uploads, until `stall_count` have stopped."""
+
+    is_armed, stall_count = False, 2
+
+    async def copy_stream(self, reader, writer, is_upload):
+        byte_count = 0
+        with contextlib.suppress(OSError):
+            while data := await reader.read(65536):
+                byte_count += len(data) * (is_upload and self.is_armed)
+                if byte_count > 100_000 and self.stall_count > 0:
+                    self.stall_count -= 1
+                    await asyncio.Event().wait()
+                writer.write(data)
+                await writer.drain()
+        writer.close()
+
+
+@pytest.mark.parametrize("node_count", [1, 3])
+def test_upload_leaves_a_stalled_tunnel(node_count):
+    """Regression: a proxy stalls only an upload's connection, and the upload waits for its ping timeout of 255 s."""
+    cluster = Cluster(create_random_tensors(0, shape=(512, 512)), site_count=2, node_count=node_count)
+    proxy = UploadStallingProxy()
+    os.environ.update(proxy.environment)
+    tokens = dict.fromkeys(range(4), 100)
+    with moefed.Site(cluster.get_kit(0)) as site:
+        site.submit(site.sync().version, create_random_tensors(1, shape=(512, 512)), tokens)
+        cluster.close_round()
+        version, proxy.is_armed, start_time = site.sync().version, True, time.monotonic()
+        upload = site.submit_in_background(version, create_random_tensors(2, shape=(512, 512)), tokens)
+        outcome = upload.wait().status if upload.is_done(30) else "still uploading"
+    print(f"the upload took {time.monotonic() - start_time:.1f} s")
+    assert (outcome, proxy.stall_count) == ("accepted", 0)

@@ -38,8 +38,11 @@ impl Connection {
         attempted_at: Instant,
         idle_duration: Duration,
     ) -> Option<EarlyHedge> {
+        let peer_round_trip = self.uplink.lock().peer_round_trip;
         let mut endpoints = self.endpoints.lock();
-        if !is_early_hedge_due(idle_duration, endpoints.get_round_trip()) {
+        // The distance between the nodes explains no delay of a node that is known to be slow.
+        let peer_round_trip = if endpoints.is_slow(suspect) { Duration::ZERO } else { peer_round_trip };
+        if !is_early_hedge_due(idle_duration, endpoints.get_round_trip(), peer_round_trip) {
             return None;
         }
         let alternative = endpoints.select_endpoint(stripe, &[suspect]);

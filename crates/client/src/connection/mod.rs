@@ -6,6 +6,7 @@
 
 mod early_hedge;
 mod endpoints;
+mod headers;
 mod node_refresh;
 mod probe;
 mod request;
@@ -23,15 +24,13 @@ use bytes::Bytes;
 use http::HeaderValue;
 use http::header::{AUTHORIZATION, CONTENT_TYPE};
 use moefed_platform::{HttpsOptions, HttpsTransport, Lane, Link, TransferProgress, Transport, TransportError};
-use moefed_protocol::api::{
-    ClusterInfo, FEATURE_LEVEL_HEADER, LOG_INDEX_HEADER, RESTORED_VERSION_HEADER, RoundInfo, SLOW_NODES_HEADER,
-};
+use moefed_protocol::api::{ClusterInfo, FEATURE_LEVEL_HEADER, LOG_INDEX_HEADER, RESTORED_VERSION_HEADER, RoundInfo};
 use moefed_protocol::config::{ConnectionConfig, Token};
-use moefed_protocol::schedule::{CONGESTED_HEADER, LATENESS_HEADER, OVERLOADED_HEADER};
+use moefed_protocol::schedule::{FAILOVER_COUNT_HEADER, LATENESS_HEADER};
 use moefed_protocol::{FeatureLevel, Hash, NodeId, StripeIndex, Version};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::Instant;
 
 use self::endpoints::{EndpointIndex, Endpoints};
@@ -70,6 +69,10 @@ pub(crate) struct Connection {
     known_round: Mutex<Option<KnownRound>>,
     /// The total duration of the stalled requests since the known version last changed.
     stall_duration: Mutex<Duration>,
+    /// The requests that have been repeated since then.
+    failover_count: AtomicU64,
+    /// A response has named a later placement than the known one.
+    placement_change: Notify,
     /// The latest response said that the cluster is delaying requests.
     is_congested: AtomicBool,
     /// When a response last said that most nodes are, so that a repeated transfer would only add to their load.
@@ -135,6 +138,8 @@ impl Connection {
             restored_version: AtomicU64::new(0),
             known_round: Mutex::default(),
             stall_duration: Mutex::default(),
+            failover_count: AtomicU64::new(0),
+            placement_change: Notify::new(),
             overloaded_at: Mutex::default(),
             transferred_at: Mutex::default(),
             is_congested: AtomicBool::new(false),
@@ -173,6 +178,7 @@ impl Connection {
         self.endpoints.lock().set_cluster_info(info);
     }
 
+    /// Returns the replica that gets the stripe's transfers unless its queue is long.
     pub fn get_first_replica(&self, stripe: StripeIndex) -> Option<NodeId> {
         self.endpoints.lock().get_first_replica(stripe)
     }
@@ -205,6 +211,7 @@ impl Connection {
         let previous_round = self.known_round.lock().replace(KnownRound { version: round.version, deadline });
         if previous_round.is_some_and(|previous_round| previous_round.version != round.version) {
             *self.stall_duration.lock() = Duration::ZERO;
+            self.failover_count.store(0, Ordering::Relaxed);
         }
         self.emit_event(Event::VersionSeen { version: round.version });
     }
@@ -280,6 +287,9 @@ impl Connection {
         if let restored_version @ 1.. = self.restored_version.load(Ordering::Relaxed) {
             builder = builder.header(RESTORED_VERSION_HEADER, restored_version);
         }
+        if request.path.starts_with("/v1/submissions") {
+            builder = builder.header(FAILOVER_COUNT_HEADER, self.failover_count.load(Ordering::Relaxed));
+        }
         if !request.lateness.is_zero() {
             builder = builder.header(LATENESS_HEADER, request.lateness.as_millis() as u64);
         }
@@ -294,15 +304,9 @@ impl Connection {
             builder.body(request.body.clone()).map_err(|error| TransportError::Dns(format!("{address}: {error}")))?;
         let response = self.transport.send(http_request).await?;
         if response.status().is_success() {
-            let ids = response.headers().get(SLOW_NODES_HEADER).and_then(|value| value.to_str().ok());
-            let slow_nodes = ids.unwrap_or_default().split(',').filter_map(|id| id.parse().ok()).collect();
-            self.endpoints.lock().set_slow_nodes(slow_nodes);
-            if response.headers().contains_key(OVERLOADED_HEADER) {
-                *self.overloaded_at.lock() = Some(Instant::now());
-            }
-            self.is_congested.store(response.headers().contains_key(CONGESTED_HEADER), Ordering::Relaxed);
+            self.observe_headers(address, response.headers());
         }
-        let log_index = response.headers().get(LOG_INDEX_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
+        let log_index = headers::parse_integer(response.headers(), LOG_INDEX_HEADER);
         match log_index {
             // A linearizable read answers with a lower index only after a restore, which starts a new log.
             Some(index)

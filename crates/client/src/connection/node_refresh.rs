@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use moefed_protocol::api::{ClusterInfo, RoundInfo};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{Connection, Request, parse_json};
 use crate::Result;
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Stores the nodes for later processes.
 pub(crate) type ClusterInfoWriter = Box<dyn Fn(ClusterInfo) -> BoxFuture<'static, Result<()>> + Send + Sync>;
@@ -23,7 +24,9 @@ impl Connection {
                 return pending().await;
             }
             loop {
-                sleep(REFRESH_INTERVAL).await;
+                // A node that lags can serve the old placement again.
+                sleep(MIN_REFRESH_INTERVAL).await;
+                _ = timeout(REFRESH_INTERVAL - MIN_REFRESH_INTERVAL, self.placement_change.notified()).await;
                 if let Err(error) = Box::pin(self.refresh_nodes()).await {
                     tracing::debug!(%error, "cannot refresh the nodes");
                 }

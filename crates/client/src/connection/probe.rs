@@ -20,11 +20,12 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::endpoints::EndpointIndex;
 use super::{Connection, Request, parse_json, parse_response};
-use crate::transfer::hedging::compute_probe_grace;
+use crate::transfer::hedging::{compute_probe_grace, compute_probe_tolerance};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 /// After this time, plus a round trip, more references are asked.
 const ESCALATION_DELAY: Duration = Duration::from_millis(250);
+const MAX_PEER_ROUND_TRIP: Duration = Duration::from_secs(1);
 const RECHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// The uplink can be saturated if the uploads in flight may take at least this long.
 const MIN_BACKLOG_DURATION: Duration = Duration::from_secs(10);
@@ -42,6 +43,8 @@ impl Connection {
     async fn request_liveness(&self, endpoint: EndpointIndex, lane: Lane) -> Option<Liveness> {
         let (started_at, request) = (Instant::now(), Request { lane, ..Request::get("/v1/liveness".into()) });
         let liveness: Liveness = self.request_once(endpoint, &request).await?;
+        self.uplink.lock().peer_round_trip =
+            Duration::from_millis(liveness.peer_round_trip_ms).min(MAX_PEER_ROUND_TRIP);
         let mut endpoints = self.endpoints.lock();
         let idle_duration = liveness.upload_idle_ms.map(Duration::from_millis);
         endpoints.record_upload_progress(endpoint, idle_duration.and_then(|duration| started_at.checked_sub(duration)));
@@ -121,8 +124,12 @@ impl Connection {
         };
         self.endpoints.lock().set_reported_down(&liveness.down_nodes);
         let grace_duration = compute_probe_grace(latency);
+        let mark_overdue = async {
+            sleep(compute_probe_tolerance(latency)).await;
+            self.endpoints.lock().mark_overdue(suspect, started_at);
+        };
         // The other requests keep running meanwhile, so that their answers are recorded.
-        _ = tokio::join!(biased; sleep(grace_duration), timeout(grace_duration, other_requests));
+        _ = tokio::join!(biased; mark_overdue, sleep(grace_duration), timeout(grace_duration, other_requests));
         let list_silent = || {
             let (endpoints, asked) =
                 (self.endpoints.lock(), references[..asked_count].iter().copied().chain([suspect]));
@@ -135,6 +142,18 @@ impl Connection {
             let mut endpoints = self.endpoints.lock();
             tracing::debug!(address = %endpoints.get_address(endpoint), "node does not answer probes");
             endpoints.mark_unreachable(endpoint);
+        }
+    }
+
+    /// After a pause, asks another node than `endpoint` which nodes are down, in the background. The close does not wait
+    /// for a site that meets a failure which the nodes announced long ago.
+    pub(super) fn start_health_check(self: &Arc<Self>, endpoint: EndpointIndex) {
+        let mut endpoints = self.endpoints.lock();
+        if endpoints.claim_health_check()
+            && let Some(reference) = endpoints.list_references(endpoint).first().copied()
+        {
+            let connection = self.clone();
+            spawn(async move { connection.request_liveness(reference, Lane::Control).await });
         }
     }
 
@@ -153,21 +172,49 @@ impl Connection {
         }
     }
 
+    /// Measures the round trip to each zone if that is due, and returns as soon as the nearest one has answered.
+    async fn measure_zones(self: &Arc<Self>) {
+        let endpoints = self.endpoints.lock().claim_zone_measurements();
+        let start_measurement = |endpoint| {
+            let connection = self.clone();
+            // The first request may have to open the connection.
+            spawn(async move {
+                connection.request_liveness(endpoint, Lane::Control).await?;
+                connection.request_liveness(endpoint, Lane::Control).await
+            })
+        };
+        let measurements = FuturesUnordered::from_iter(endpoints.into_iter().map(start_measurement));
+        measurements.any(|result| std::future::ready(matches!(result, Ok(Some(_))))).await;
+    }
+
     /// Opens, in the background, the connections that transfers of `stripes` will use.
     pub fn start_connecting(self: &Arc<Self>, stripes: &[StripeIndex]) {
-        let mut endpoints = self.endpoints.lock();
-        let mut due: Vec<_> = stripes.iter().map(|stripe| endpoints.select_endpoint(Some(*stripe), &[])).collect();
-        due.retain(|endpoint| endpoints.claim_bulk_connection(*endpoint));
-        drop(endpoints);
-        let connection = self.clone();
+        let (connection, stripes) = (self.clone(), stripes.to_vec());
         spawn(async move {
-            let connect = async |endpoint| {
-                if let Some(liveness) = connection.request_liveness(endpoint, Lane::Bulk).await {
-                    connection.endpoints.lock().set_reported_down(&liveness.down_nodes);
-                }
-            };
-            join_all(due.into_iter().map(connect)).await;
+            connection.measure_zones().await;
+            connection.open_bulk_connections(&stripes).await;
         });
+    }
+
+    async fn open_bulk_connections(&self, stripes: &[StripeIndex]) {
+        let due = {
+            let mut endpoints = self.endpoints.lock();
+            let mut due = Vec::from_iter(stripes.iter().map(|stripe| endpoints.select_endpoint(Some(*stripe), &[])));
+            if endpoints.can_use_all_nodes() {
+                // A failover to a distant replica would otherwise begin with three of its round trips.
+                due.extend(Vec::from_iter(
+                    stripes.iter().zip(&due).map(|(stripe, first)| endpoints.select_endpoint(Some(*stripe), &[*first])),
+                ));
+            }
+            due.retain(|endpoint| endpoints.claim_bulk_connection(*endpoint));
+            due
+        };
+        let connect = async |endpoint| {
+            if let Some(liveness) = self.request_liveness(endpoint, Lane::Bulk).await {
+                self.endpoints.lock().set_reported_down(&liveness.down_nodes);
+            }
+        };
+        join_all(due.into_iter().map(connect)).await;
     }
 }
 

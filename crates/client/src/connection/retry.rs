@@ -28,6 +28,8 @@ use crate::transfer::link_estimate::LinkEstimate;
 use crate::{ClientError, Event, Result};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// A site has few requests without a payload in flight, and each is on its critical path.
+const SMALL_REQUEST_CHECK_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_CONCURRENT_ATTEMPTS: usize = 3;
 /// The TLS and socket buffers of a window's connections. Their bytes leave the site without any report of progress.
 const MAX_BUFFERED_BYTES: u64 = 2 << 20;
@@ -97,7 +99,7 @@ impl Connection {
                 self.start_rechecks();
                 driver.start_attempt(endpoint);
             }
-            let check_at = Instant::now() + CHECK_INTERVAL;
+            let check_at = Instant::now() + driver.get_check_interval();
             let wake_at = if driver.attempts.is_empty() { driver.retry_at.min(check_at) } else { check_at };
             let result = tokio::select! {
                 biased;
@@ -134,6 +136,11 @@ impl Connection {
 }
 
 impl RequestDriver<'_> {
+    fn get_check_interval(&self) -> Duration {
+        let is_small = self.request.get_direction().is_none() && self.request.server_wait.is_zero();
+        if is_small { SMALL_REQUEST_CHECK_INTERVAL } else { CHECK_INTERVAL }
+    }
+
     /// Returns the bytes that the link may carry before the response.
     fn get_queued_bytes(&self) -> u64 {
         self.request.get_direction().map_or(self.request.body.len() as u64, |_| self.link.lock().in_flight_bytes)
@@ -168,10 +175,12 @@ impl RequestDriver<'_> {
 
     fn get_hedge_delay(&self, attempt: &Attempt) -> Duration {
         let is_at_required_replica = self.is_at_required_replica(attempt);
-        let queue_duration = self.link.lock().estimate_duration(self.max_queued_bytes);
+        let queue_duration = self.link.lock().predict_duration(self.max_queued_bytes);
+        let peer_round_trip = self.connection.uplink.lock().peer_round_trip;
         let endpoints = self.connection.endpoints.lock();
         compute_hedge_delay(HedgeInputs {
             round_trip: endpoints.get_round_trip(),
+            peer_round_trip,
             queue_duration,
             server_wait: self.request.server_wait,
             request_timeout: self.connection.options.timeout,
@@ -210,6 +219,8 @@ impl RequestDriver<'_> {
             tracing::debug!(request = self.request.description, "hedging");
             self.hedge_count += 1;
         }
+        self.attempts.iter().for_each(|attempt| attempt.progress.report_stall());
+        self.connection.failover_count.fetch_add(u64::from(!self.tried.is_empty()), Ordering::Relaxed);
         if !self.tried.is_empty() && self.request.get_direction().is_some() {
             self.link.lock().record_retransmission(Instant::now());
         }
@@ -219,6 +230,9 @@ impl RequestDriver<'_> {
         let endpoints = self.connection.endpoints.lock();
         let (was_up, was_slow) = (endpoints.is_up(endpoint), endpoints.is_slow(endpoint));
         drop(endpoints);
+        if self.request.server_wait.is_zero() {
+            self.connection.start_health_check(endpoint);
+        }
         self.tried.push(endpoint);
         if self.tried.len() > MAX_TRIED_ENDPOINTS {
             self.tried.remove(0);
@@ -301,12 +315,14 @@ impl RequestDriver<'_> {
                 && !endpoints.list_references(attempt.endpoint).is_empty();
             let probe_delay = compute_probe_delay(is_silence_expected, endpoints.get_round_trip());
             // No node answers before it has the whole body, and a large one takes longer than `probe_delay`.
-            let is_silent = (attempt.progressed_at.elapsed() + CHECK_INTERVAL).min(attempt.started_at.elapsed())
+            let is_silent = (attempt.progressed_at.elapsed() + self.get_check_interval())
+                .min(attempt.started_at.elapsed())
                 >= probe_delay
                 && !endpoints.has_answered_since(attempt.endpoint, now - probe_delay);
             let address = endpoints.get_address(attempt.endpoint);
             drop(endpoints);
             if is_down {
+                attempt.progress.report_stall();
                 let (request, elapsed) = (&self.request.description, attempt.started_at.elapsed());
                 let cause = format!("node {address} is down");
                 self.connection.emit_event(Event::RequestEnded {

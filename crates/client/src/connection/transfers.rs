@@ -97,16 +97,16 @@ impl Connection {
                 () = wait_for_turn, if start_delay.is_some() && items.len() > 0 => None,
             };
             if let Some(finished) = finished {
-                let (start_seconds, (expected_bytes, actual_bytes)): (f64, (u64, u64)) = finished?;
+                let (index, start_seconds, actual_bytes): (usize, f64, u64) = finished?;
                 let (end_seconds, is_congested) = (started_at.elapsed().as_secs_f64(), self.is_congested());
                 deliveries.push(Delivery { start_seconds, end_seconds, byte_count: actual_bytes, is_congested });
-                window.record_end(expected_bytes, actual_bytes);
+                window.record_end(index, actual_bytes);
             } else if let Some((item, expected_bytes)) = items.next() {
-                window.record_start(expected_bytes, &estimate.lock(), Instant::now());
+                let index = window.record_start(expected_bytes, &estimate.lock(), Instant::now());
                 let start_seconds = started_at.elapsed().as_secs_f64();
                 running.push(
                     measure_transfer(estimate, expected_bytes, transfer(item))
-                        .map_ok(move |sizes| (start_seconds, sizes)),
+                        .map_ok(move |actual_bytes| (index, start_seconds, actual_bytes)),
                 );
             }
         }
@@ -116,15 +116,15 @@ impl Connection {
     }
 }
 
-/// Returns the expected and the actual bytes of `transfer`.
+/// Returns the actual bytes of `transfer`.
 async fn measure_transfer(
     estimate: &Mutex<LinkEstimate>,
     expected_bytes: u64,
     transfer: impl Future<Output = Result<u64>>,
-) -> Result<(u64, u64)> {
+) -> Result<u64> {
     let start = estimate.lock().begin_transfer(expected_bytes, Instant::now());
     let _in_flight = InFlightBytes(estimate, expected_bytes);
     let actual_bytes = transfer.await?;
     estimate.lock().record_delivery(actual_bytes, start, Instant::now());
-    Ok((expected_bytes, actual_bytes))
+    Ok(actual_bytes)
 }

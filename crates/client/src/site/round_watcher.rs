@@ -89,7 +89,10 @@ impl RoundWatcher {
             directory_lock: Mutex::new(Some(directory_lock)),
             training_configs: TrainingConfigs::open(study_directory.clone())?,
             layout: OnceCell::new_with(layout.filter(|_| cluster_info.is_some())),
-            placement_epoch: AtomicU64::new(cluster_info.map_or(0, |info| info.placement_epoch)),
+            // Nodes that release 0.3.1 listed have no zone, and are fetched again.
+            placement_epoch: AtomicU64::new(cluster_info.map_or(0, |info| {
+                if info.nodes.iter().all(|node| node.zone.is_some()) { info.placement_epoch } else { u64::MAX }
+            })),
             position: Mutex::new(studies.position.clone()),
             encoding_limits: Mutex::new(
                 directory.read_record(ENCODING_LIMITS_FILES[0])?.or(directory.read_record(ENCODING_LIMITS_FILES[1])?),

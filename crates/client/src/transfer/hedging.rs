@@ -27,6 +27,10 @@ const STALLED_REPLICA_DELAY_FACTOR: u32 = 2;
 /// The link explains no longer silence. Before a set's first delivery its rate is unknown, and a connection that a
 /// firewall has discarded would otherwise hold a window of bytes for many minutes.
 const MAX_LINK_DELAY: Duration = Duration::from_secs(45);
+/// The first chunks of an upload wait for its begin and for their copies, which take this many round trips between nodes.
+const PEER_ROUND_TRIPS: u32 = 5;
+/// A probe is overdue this long after another node's answer, plus that answer's latency.
+const PROBE_TOLERANCE: Duration = Duration::from_millis(100);
 /// An attempt is hedged early once the link has been idle for this long, plus two round trips.
 const MAX_IDLE_DURATION: Duration = Duration::from_millis(200);
 
@@ -34,6 +38,7 @@ const MAX_IDLE_DURATION: Duration = Duration::from_millis(200);
 #[derive(Clone, Copy, Default)]
 pub(crate) struct HedgeInputs {
     pub round_trip: Duration,
+    pub peer_round_trip: Duration,
     /// The time that the link needs for the longest queue that the request has been part of.
     pub queue_duration: Duration,
     /// How long the node may hold a long poll.
@@ -54,13 +59,20 @@ pub(crate) fn compute_hedge_delay(inputs: HedgeInputs) -> Duration {
     } << inputs.hedge_count.min(6);
     // Even with a short timeout, a request reaches every replica before it fails.
     let node_delay = (HEDGE_DELAY * factor).min(inputs.request_timeout / (MAX_TRIED_ENDPOINTS as u32 + 1));
-    let link_delay = 4 * inputs.round_trip + (2 * inputs.queue_duration).min(MAX_LINK_DELAY);
+    let link_delay = 4 * inputs.round_trip
+        + PEER_ROUND_TRIPS * inputs.peer_round_trip
+        + (2 * inputs.queue_duration).min(MAX_LINK_DELAY);
     inputs.server_wait + node_delay + link_delay * factor
 }
 
 /// `idle_duration` is the time for which the link has been idle during the attempt.
-pub(crate) fn is_early_hedge_due(idle_duration: Duration, round_trip: Duration) -> bool {
-    idle_duration >= MAX_IDLE_DURATION + 2 * round_trip
+pub(crate) fn is_early_hedge_due(idle_duration: Duration, round_trip: Duration, peer_round_trip: Duration) -> bool {
+    idle_duration >= MAX_IDLE_DURATION + 2 * round_trip + PEER_ROUND_TRIPS * peer_round_trip
+}
+
+/// Returns how long after another node's answer a probed node is avoided, although it does not count as down yet.
+pub(crate) fn compute_probe_tolerance(reference_latency: Duration) -> Duration {
+    PROBE_TOLERANCE + reference_latency
 }
 
 /// Returns for how long a node with an outstanding request may send nothing before it is probed.

@@ -35,6 +35,10 @@ pub(crate) struct LinkEstimate {
     pub max_lifetime: Duration,
     /// The limit on bytes in flight that refusals have set in the current set of transfers.
     pub max_window_bytes: u64,
+    /// The longest between the nodes that copy this direction's payloads.
+    pub peer_round_trip: Duration,
+    /// When most of the nodes in use last said that their memory for uploads is running out.
+    pub low_memory_at: Option<Instant>,
     /// When the link will have carried all that has been started.
     busy_until: Instant,
     /// The total idle time before `busy_until`.
@@ -61,6 +65,8 @@ impl LinkEstimate {
             in_flight_bytes: 0,
             max_lifetime: Duration::ZERO,
             max_window_bytes: u64::MAX,
+            peer_round_trip: Duration::ZERO,
+            low_memory_at: None,
             busy_until: now,
             idle_duration: Duration::ZERO,
         }
@@ -87,6 +93,16 @@ impl LinkEstimate {
     /// Returns the time that `byte_count` takes at the highest rate measured in the current period.
     pub fn estimate_duration(&self, byte_count: u64) -> Duration {
         Duration::from_secs_f64(byte_count as f64 / self.current_peak.max(SLOWEST_BYTES_PER_SECOND))
+    }
+
+    /// Like [`Self::estimate_duration`], but before the period's first delivery it assumes a part of the earlier rate.
+    pub fn predict_duration(&self, byte_count: u64) -> Duration {
+        match self.history.get_rate_range().filter(|_| self.current_peak == 0.0) {
+            Some(range) => {
+                Duration::from_secs_f64(byte_count as f64 / (range.start() / 2.0).max(SLOWEST_BYTES_PER_SECOND))
+            }
+            None => self.estimate_duration(byte_count),
+        }
     }
 
     /// Returns a lower bound on the total time for which the link has been idle.

@@ -6,6 +6,7 @@ pub(crate) mod link_rate;
 #[cfg(test)]
 mod tests;
 pub(crate) mod window;
+pub(crate) mod zones;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Direction {

@@ -7,15 +7,28 @@ use super::hedging::{HedgeInputs, compute_hedge_delay};
 use super::link_estimate::LinkEstimate;
 use super::link_rate::RateHistory;
 use super::window::{Window, compute_connection_count};
+use super::zones::ZoneRoundTrips;
 
 const TRANSFER_BYTES: u64 = 1_000_000;
 const LINK_BYTES_PER_SECOND: f64 = 2.5e6;
 const SECOND: Duration = Duration::from_secs(1);
 
-/// Returns the share of the link's rate that an upload gets in a fluid model of 80 ms and 0.5% packet loss. Each transfer
-/// has a connection that carries 25 KB in a round trip, and headers take 5% of the link.
+/// At 80 ms and 0.5% packet loss, a connection carries 25 KB in a round trip.
 fn simulate_lossy_upload(chunk_bytes: u64, chunk_count: u64, known_rate: Option<f64>) -> f64 {
-    let (started_at, round_trip, step) = (Instant::now(), Duration::from_millis(80), Duration::from_millis(1));
+    simulate_upload(chunk_bytes, chunk_count, known_rate, Duration::from_millis(80), 25e3, |_| Duration::ZERO)
+}
+
+/// Returns the share of the link's rate that an upload gets in a fluid model. Each transfer has a connection that carries
+/// `connection_bytes` in a round trip, and headers take 5% of the link. `get_node_latency` takes a transfer's index.
+fn simulate_upload(
+    chunk_bytes: u64,
+    chunk_count: u64,
+    known_rate: Option<f64>,
+    round_trip: Duration,
+    connection_bytes: f64,
+    get_node_latency: impl Fn(usize) -> Duration,
+) -> f64 {
+    let (started_at, step) = (Instant::now(), Duration::from_millis(1));
     let (mut link, mut window) =
         (LinkEstimate::new(Direction::Upload, started_at), Window::new(Direction::Upload, started_at));
     link.restore_history(RateHistory::from_rate(known_rate));
@@ -23,19 +36,21 @@ fn simulate_lossy_upload(chunk_bytes: u64, chunk_count: u64, known_rate: Option<
     while window.delivered_bytes < chunk_bytes * chunk_count {
         while unstarted_count > 0 && window.get_start_delay(&link, round_trip, now) == Some(Duration::ZERO) {
             unstarted_count -= 1;
-            window.record_start(chunk_bytes, &link, now);
-            transfers.push((chunk_bytes as f64, now, link.begin_transfer(chunk_bytes, now)));
+            let index = window.record_start(chunk_bytes, &link, now);
+            transfers.push((chunk_bytes as f64, now, index, link.begin_transfer(chunk_bytes, now)));
         }
         now += step;
         let sending_count = transfers.iter().filter(|(unsent_bytes, ..)| *unsent_bytes > 0.0).count();
-        let rate = (0.95 * LINK_BYTES_PER_SECOND / sending_count as f64).min(25e3 / round_trip.as_secs_f64());
-        for (unsent_bytes, sent_at, _) in transfers.iter_mut().filter(|(unsent_bytes, ..)| *unsent_bytes > 0.0) {
+        let rate =
+            (0.95 * LINK_BYTES_PER_SECOND / sending_count as f64).min(connection_bytes / round_trip.as_secs_f64());
+        for (unsent_bytes, sent_at, ..) in transfers.iter_mut().filter(|(unsent_bytes, ..)| *unsent_bytes > 0.0) {
             (*unsent_bytes, *sent_at) = (*unsent_bytes - rate * step.as_secs_f64(), now);
         }
-        for (.., start) in transfers.extract_if(.., |(_, sent_at, _)| *sent_at + round_trip <= now) {
+        let is_answered = |sent_at: Instant, index| sent_at + round_trip + get_node_latency(index) <= now;
+        for (.., index, start) in transfers.extract_if(.., |(_, sent_at, index, _)| is_answered(*sent_at, *index)) {
             link.record_delivery(chunk_bytes, start, now);
             link.end_transfer(chunk_bytes, now);
-            window.record_end(chunk_bytes, chunk_bytes);
+            window.record_end(index, chunk_bytes);
         }
     }
     window.delivered_bytes as f64 / (now - started_at).as_secs_f64() / LINK_BYTES_PER_SECOND
@@ -48,6 +63,18 @@ fn upload_fills_a_lossy_link() {
             let share = simulate_lossy_upload(chunk_bytes, chunk_count, known_rate);
             assert!(share > min_share, "{share} with {chunk_count} chunks and known_rate {known_rate:?}");
         }
+    }
+}
+
+#[test]
+fn upload_fills_the_link_although_some_replies_take_seconds() {
+    for (period, slow_seconds) in [(20, 6), (8, 3), (4, 2)] {
+        // The last replies are quick, because no window can hide them.
+        let get_latency = |index| if index % period == 0 && index < 430 { slow_seconds * SECOND } else { SECOND / 5 };
+        let known_rate = Some(0.9 * LINK_BYTES_PER_SECOND);
+        let share = simulate_upload(225_000, 500, known_rate, Duration::from_millis(30), f64::INFINITY, get_latency);
+        println!("{period} {slow_seconds}: {share}");
+        assert!(share > 0.93, "{share} if one reply in {period} takes {slow_seconds} s");
     }
 }
 
@@ -102,6 +129,28 @@ fn refusals_limit_the_window_until_deliveries_or_a_new_period_restore_it() {
     assert_eq!(link.max_window_bytes, TRANSFER_BYTES / 2 + 100);
     link.begin_period(now);
     assert_eq!(link.max_window_bytes, u64::MAX);
+}
+
+#[test]
+fn warning_of_low_memory_suspends_the_window() {
+    let now = Instant::now();
+    let (mut link, mut window) = (LinkEstimate::new(Direction::Upload, now), Window::new(Direction::Upload, now));
+    (0..3).for_each(|_| _ = window.record_start(1000, &link, now));
+    link.low_memory_at = Some(now);
+    assert_eq!(window.get_start_delay(&link, Duration::ZERO, now), None);
+    assert_eq!(window.get_start_delay(&link, Duration::ZERO, now + SECOND), Some(Duration::ZERO));
+}
+
+#[test]
+fn zones_within_the_tolerance_are_equally_near() {
+    let mut zones = ZoneRoundTrips::default();
+    assert_eq!(zones.get_distance_rank("near"), 0);
+    for (zone, millis) in [("near", 900), ("near", 30), ("near", 200), ("adjacent", 38), ("far", 60), ("farthest", 100)]
+    {
+        zones.record_latency(&zone.into(), Duration::from_millis(millis));
+    }
+    let ranks = ["near", "adjacent", "far", "farthest", "unmeasured"].map(|zone| zones.get_distance_rank(zone));
+    assert!(ranks[..2] == [0, 0] && ranks[1..].is_sorted_by(|left, right| left < right), "{ranks:?}");
 }
 
 #[test]

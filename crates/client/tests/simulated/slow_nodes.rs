@@ -1,12 +1,9 @@
 //! A node that is slow but answers delays a site once, and only briefly.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use moefed_client::{Event, Observer};
 use moefed_test_cluster::TestCluster;
-use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::failover::{CHUNK_COUNT, check_sync_with_each_faulty_node, measure_overhead};
 use crate::workload::{EXPERT_COUNT, NODE_COUNT, create_input, publish_round, run_with_cluster};
@@ -109,17 +106,6 @@ fn overloaded_cluster_names_no_node_as_slow() {
     });
 }
 
-#[derive(Default)]
-struct RetryCauses(Mutex<Vec<String>>);
-
-impl Observer for RetryCauses {
-    fn observe(&self, event: &Event<'_>) {
-        if let Event::RequestRetried { cause, .. } = event {
-            self.0.lock().push(cause.to_string());
-        }
-    }
-}
-
 #[test]
 fn site_abandons_its_request_to_a_silent_node() {
     run_with_cluster(async |cluster| {
@@ -131,14 +117,15 @@ fn site_abandons_its_request_to_a_silent_node() {
             sleep(Duration::from_millis(1500)).await;
             process.resume();
         };
-        let (mut north, causes) = (cluster.create_site("north"), Arc::new(RetryCauses::default()));
-        north.options.observer = Some(causes.clone());
+        let mut north = cluster.create_site("north");
         north.config.connection.addresses = vec![format!("node-{index}:1")];
         let site = north.open().await;
         site.sync(None).await.unwrap();
-        tokio::join!(biased; pause_node, async { site.get_round().await.unwrap() });
-        let causes = causes.0.lock();
-        assert!(causes.iter().any(|cause| cause.ends_with("is down")), "{causes:?}");
+        north.link.take_requests();
+        let get_round = timeout(Duration::from_millis(500), site.get_round());
+        tokio::join!(biased; pause_node, get_round).1.expect("the request waits for the paused node").unwrap();
+        let first_request = north.link.take_requests().into_iter().find(|request| request.contains("/v1/round"));
+        assert!(first_request.unwrap().contains(&format!("//node-{index}:")));
     });
 }
 

@@ -36,7 +36,7 @@ type IdleConnections = Mutex<Vec<(http1::SendRequest<RequestBody>, Instant)>>;
 
 #[derive(Clone)]
 enum Session {
-    Http2(http2::SendRequest<RequestBody>, Option<Liveness>),
+    Http2(http2::SendRequest<RequestBody>, Liveness),
     Http1(Arc<IdleConnections>),
 }
 
@@ -85,7 +85,7 @@ impl HttpsTransport {
         let is_usable = |attempt: &&SessionAttempt| match attempt.peek() {
             None | Some(Ok(Session::Http1(_))) => true,
             Some(Ok(Session::Http2(sender, liveness))) => {
-                !sender.is_closed() && (has_requests || !liveness.as_ref().is_some_and(Liveness::is_silent))
+                !sender.is_closed() && !liveness.is_stalled() && (has_requests || !liveness.is_silent())
             }
             Some(Err(_)) => false,
         };
@@ -161,7 +161,8 @@ impl Transport for HttpsTransport {
             Session::Http1(idle) => (Box::pin(self.take_http1_connection(&idle, &uri)).await?, Some(idle)),
         };
         match connection {
-            RequestSender::Http2(mut sender, _) => {
+            RequestSender::Http2(mut sender, liveness) => {
+                progress.as_ref().inspect(|progress| _ = progress.connection.set((liveness, Instant::now())));
                 self.read_response(sender.send_request(request).await, authority, progress).await
             }
             RequestSender::Http1(mut sender) => {

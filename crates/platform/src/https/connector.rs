@@ -72,8 +72,7 @@ impl Default for HttpsOptions {
 }
 
 pub(super) enum RequestSender {
-    /// Only a buffered connection has a [`Liveness`]. The ping timeout closes any other soon enough.
-    Http2(http2::SendRequest<RequestBody>, Option<Liveness>),
+    Http2(http2::SendRequest<RequestBody>, Liveness),
     Http1(http1::SendRequest<RequestBody>),
 }
 
@@ -168,7 +167,7 @@ impl Connector {
             .await
             .map_err(io::Error::other)?;
         tokio::spawn(connection);
-        Ok(RequestSender::Http2(sender, is_buffered.then_some(liveness)))
+        Ok(RequestSender::Http2(sender, liveness))
     }
 }
 

@@ -1,11 +1,13 @@
-//! Detects stalled HTTP/2 connections whose pings may wait in a proxy's or a throttle's buffers.
+//! Detects stalled HTTP/2 connections sooner than their ping timeout, which a proxy's or a throttle's buffers prolong.
 //!
-//! Silence alone does not distinguish such a buffered connection from a stalled one. It counts as stalled if it also has
-//! no request in flight, or if an unbuffered connection has timed out during its silence.
+//! Silence alone does not distinguish a buffered connection from a stalled one. A silent connection gets no new request
+//! if it has none in flight, or if a caller, who knows the link's rate, has reported a stall. Its requests fail if an
+//! unbuffered connection has timed out during its silence.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -21,14 +23,25 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) type LastPingTimeout = Arc<Mutex<Option<Instant>>>;
 
 #[derive(Clone)]
-pub(super) struct Liveness {
+pub(crate) struct Liveness {
     received_at: Arc<Mutex<Instant>>,
+    /// A caller has reported a stall, and nothing has been received since.
+    is_stalled: Arc<AtomicBool>,
     ping_interval: Duration,
 }
 
 impl Liveness {
     pub fn new(ping_interval: Duration) -> Self {
-        Self { received_at: Arc::new(Mutex::new(Instant::now())), ping_interval }
+        Self { received_at: Arc::new(Mutex::new(Instant::now())), is_stalled: Arc::default(), ping_interval }
+    }
+
+    /// Has no effect if anything has been received since `sent_at`.
+    pub fn mark_stalled(&self, sent_at: Instant) {
+        self.is_stalled.fetch_or(*self.received_at.lock() <= sent_at, Ordering::Relaxed);
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.is_stalled.load(Ordering::Relaxed)
     }
 
     /// Returns whether a ping has been unanswered for half of `ping_interval`.
@@ -64,6 +77,7 @@ impl<S: ByteStream> AsyncRead for MonitoredStream<S> {
     fn poll_read(mut self: Pin<&mut Self>, context: &mut Context<'_>, output: &mut ReadBuf) -> Poll<io::Result<()>> {
         if let Poll::Ready(result) = Pin::new(&mut self.stream).poll_read(context, output) {
             *self.liveness.received_at.lock() = Instant::now();
+            self.liveness.is_stalled.store(false, Ordering::Relaxed);
             return Poll::Ready(result);
         }
         while let Some(timer) = &mut self.check_timer {

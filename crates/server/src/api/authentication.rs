@@ -14,6 +14,7 @@ use moefed_https_server::ConnectionHandle;
 use moefed_ledger::{Ledger, Operation, Outcome};
 use moefed_protocol::admin::Role;
 use moefed_protocol::api::{FEATURE_LEVEL_HEADER, LOG_INDEX_HEADER, RESTORED_VERSION_HEADER};
+use moefed_protocol::schedule::FAILOVER_COUNT_HEADER;
 use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, Hash};
 
 use super::error::HttpError;
@@ -106,6 +107,8 @@ pub(crate) struct Caller<A> {
     pub name: Arc<str>,
     /// The response must hold no setting or enum value of a higher level.
     pub feature_level: FeatureLevel,
+    /// Whether the client has repeated a request in this round. It is `None` if the client does not say.
+    pub has_failed_over: Option<bool>,
     pub credential: Credential,
     role: Role,
     access: PhantomData<fn() -> A>,
@@ -126,12 +129,14 @@ impl<A: Access> Caller<A> {
         ledger: &Ledger,
         token_hash: Hash,
         feature_level: FeatureLevel,
+        has_failed_over: Option<bool>,
     ) -> Result<Self, ApiError> {
         if ledger.get_layout().is_none() {
             if !A::REQUIRES_CURRENT_LEDGER && token_hash == context.config.bootstrap_token_hash {
                 return Ok(Self {
                     name: BOOTSTRAP_NAME.into(),
                     feature_level,
+                    has_failed_over,
                     credential: Credential(token_hash),
                     role: Role::Operator,
                     access: PhantomData,
@@ -146,6 +151,7 @@ impl<A: Access> Caller<A> {
         Ok(Self {
             name: account.spec.name.as_str().into(),
             feature_level,
+            has_failed_over,
             credential: Credential(token_hash),
             role: account.spec.role,
             access: PhantomData,
@@ -160,7 +166,9 @@ impl<A: Access> FromRequestParts<NodeContext> for Caller<A> {
         let token_hash = compute_token_hash(parts)?;
         check_incarnation(context, parts)?;
         let feature_level = FeatureLevel::negotiate_level(parse_integer_header(parts, FEATURE_LEVEL_HEADER)?);
-        let identify_caller = |ledger: &Ledger| Self::identify_caller(context, ledger, token_hash, feature_level);
+        let has_failed_over = parts.headers.get(FAILOVER_COUNT_HEADER).map(|count| count != "0");
+        let identify_caller =
+            |ledger: &Ledger| Self::identify_caller(context, ledger, token_hash, feature_level, has_failed_over);
         let client_index =
             if A::REQUIRES_CURRENT_LEDGER { Some(parse_integer_header(parts, LOG_INDEX_HEADER)?) } else { None };
         let is_outdated = || A::REQUIRES_RECENT_QUORUM && !context.ledger.is_state_recent();
@@ -208,6 +216,7 @@ impl<A: Access> FromRequestParts<NodeContext> for Caller<A> {
             slot.get_or_init(|| Caller {
                 name: caller.name.clone(),
                 feature_level,
+                has_failed_over,
                 credential,
                 role,
                 access: PhantomData,

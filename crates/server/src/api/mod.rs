@@ -28,7 +28,8 @@ use axum::Router;
 use axum::extract::{MatchedPath, Request, State};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
-use moefed_protocol::api::LOG_INDEX_HEADER;
+use moefed_protocol::api::{LOG_INDEX_HEADER, PLACEMENT_EPOCH_HEADER};
+use moefed_protocol::schedule::LOW_MEMORY_HEADER;
 use moefed_protocol::{ApiError, ErrorCode};
 use tokio::time::Instant;
 use utoipa::OpenApi;
@@ -150,13 +151,18 @@ async fn refuse_unknown_endpoint(request: Request) -> HttpError {
     ApiError::new(ErrorCode::NotFound, message).into()
 }
 
-/// Adds this node's log index, the slow nodes and any congestion to every response, and counts it.
+/// Adds this node's log index and placement epoch, the slow and the down nodes and any congestion to every response, and counts it.
 async fn finish_response(State(context): State<NodeContext>, request: Request, next: Next) -> Response {
     let (started_at, route) = (Instant::now(), request.extensions().get::<MatchedPath>().cloned());
     let mut response = next.run(request).await;
     response.headers_mut().insert(LOG_INDEX_HEADER, context.ledger.get_applied_index().into());
-    context.view.insert_slow_nodes_header(response.headers_mut());
+    let placement_epoch = context.ledger.read(|ledger| ledger.get_placement().epoch);
+    response.headers_mut().insert(PLACEMENT_EPOCH_HEADER, placement_epoch.into());
+    context.view.insert_headers(response.headers_mut());
     context.load.insert_headers(response.headers_mut());
+    if !context.admission.uploads.is_half_free() {
+        response.headers_mut().insert(LOW_MEMORY_HEADER, 1.into());
+    }
     let route = route.as_ref().map_or("unknown", MatchedPath::as_str);
     context.metrics.record_response(route, response.status().as_u16(), started_at.elapsed());
     if let Some(error) = response.extensions().get::<ApiError>() {

@@ -51,6 +51,7 @@ pub(super) async fn get_cluster(caller: Caller<AnyRole>, State(context): State<N
                     id: spec.id,
                     name: spec.name.clone(),
                     api_address: spec.api_address.clone(),
+                    zone: Some(spec.zone.clone().unwrap_or_default()),
                 })
                 .collect(),
             placement_epoch: placement.epoch,
@@ -72,7 +73,8 @@ pub(super) async fn get_liveness(
     let view = context.view.get_current();
     let received_at = context.admission.body_received_at.lock().get(&caller.name).copied();
     let upload_idle_ms = received_at.map(|time| time.elapsed().as_millis() as u64);
-    Json(Liveness { down_nodes: view.down_nodes.clone(), upload_idle_ms })
+    let peer_round_trip_ms = context.rpc.round_trips.get_max_round_trip().as_millis() as u64;
+    Json(Liveness { down_nodes: view.down_nodes.clone(), upload_idle_ms, peer_round_trip_ms })
 }
 
 /// Get the model's tensors and striping

@@ -368,7 +368,7 @@ pub(super) async fn begin_submission(
         return Err(ApiError::new(ErrorCode::Forbidden, message).into());
     }
     let (id, base_version) = (manifest.compute_id(), manifest.base_version);
-    let _queue_entry = context.load.record_request(&caller.name, id, base_version, lateness);
+    let _queue_entry = context.load.record_request(&caller.name, id, base_version, lateness, caller.has_failed_over);
     Ok(Json(Submission::new(&context, &caller, id, base_version).begin_submission(manifest).await?))
 }
 
@@ -420,7 +420,13 @@ pub(super) async fn upload_chunk(
         context.shard.uploads.upload_listed_chunk(id, *chunk, data.split_to(data.len().min(chunk.length as usize)))
     }));
     let upload = async {
-        let queue_entry = context.load.record_request(&caller.name, id, manifest.base_version, Duration::ZERO);
+        let queue_entry = context.load.record_request(
+            &caller.name,
+            id,
+            manifest.base_version,
+            Duration::ZERO,
+            caller.has_failed_over,
+        );
         try_join_all(uploads).await.map(|_| queue_entry.record_stored_bytes(body_bytes))
     };
     let result = context.load.decoding_shares.run_upload(&caller.name, decoded_bytes, upload).await;
@@ -448,7 +454,8 @@ pub(super) async fn commit_submission(
 ) -> HttpResult<Json<SubmissionState>> {
     caller.check_rate(&context.admission.submission_requests)?;
     let submission = Submission::new(&context, &caller, id, base_version);
-    let _queue_entry = context.load.record_request(&caller.name, id, base_version, Duration::ZERO);
+    let _queue_entry =
+        context.load.record_request(&caller.name, id, base_version, Duration::ZERO, caller.has_failed_over);
     Ok(Json(submission.build_state(submission.commit_submission().await?).await))
 }
 

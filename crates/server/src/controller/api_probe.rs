@@ -8,10 +8,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
+use futures::FutureExt;
 use futures::future::join_all;
-use futures::stream::FuturesUnordered;
-use moefed_platform::TransportError;
+use moefed_platform::{TransportError, run_hedged_attempts};
 use moefed_protocol::NodeSpec;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -20,10 +19,11 @@ use super::Controller;
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// The interval of a follower, and of a leader that no address has answered recently. It is shorter after a start.
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// Limits the probes of a large cluster to 20 a second, because each may need a TLS handshake.
 const INTERVAL_PER_NODE: Duration = Duration::from_millis(50);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(1200);
-/// The other addresses are probed if the first has not answered within this time.
+/// The other addresses are probed if the first fails or has not answered within this time.
 const FALLBACK_DELAY: Duration = Duration::from_millis(200);
 
 impl Controller {
@@ -47,7 +47,7 @@ impl Controller {
             // A stored chunk shows that sites reach the API, even if an overload has delayed the probe.
             let is_outage = is_leader && !has_answer && answered_at.is_some() && stored_bytes == read_stored_bytes();
             self.is_api_unreachable.store(is_outage, Ordering::Relaxed);
-            let retry_interval = started_at.elapsed().clamp(PROBE_INTERVAL, RETRY_INTERVAL);
+            let retry_interval = started_at.elapsed().clamp(MIN_RETRY_INTERVAL, RETRY_INTERVAL);
             if is_leader {
                 sleep(if answered_at.is_some() { PROBE_INTERVAL } else { retry_interval }).await;
             } else {
@@ -70,11 +70,9 @@ impl Controller {
             nodes.retain(|node| node.id != own_id);
         }
         nodes.retain(|node| !view.down_nodes.contains(&node.id) && !node.api_address.is_empty());
-        let mut probes = FuturesUnordered::from_iter(nodes.iter().enumerate().map(|(index, node)| async move {
-            sleep(if index == 0 { Duration::ZERO } else { FALLBACK_DELAY }).await;
-            self.probe_api_address(node).await
-        }));
-        timeout(PROBE_TIMEOUT, probes.by_ref().any(std::future::ready)).await.unwrap_or(false)
+        let probe = |node| self.probe_api_address(node).map(|has_answer| has_answer.then_some(()).ok_or(()));
+        let groups = <[_; 2]>::from(nodes.split_at(nodes.len().min(1))).map(|group| group.iter().map(probe).collect());
+        matches!(timeout(PROBE_TIMEOUT, run_hedged_attempts(groups.into_iter(), FALLBACK_DELAY)).await, Ok(Ok(_)))
     }
 
     /// Finds single nodes whose API address has stopped answering.

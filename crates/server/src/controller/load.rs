@@ -1,14 +1,16 @@
 //! Connects the nodes' reports and the ledger to [`crate::load`], on the leader.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use moefed_platform::process::get_unix_millis;
+use moefed_protocol::api::is_down_report_credible;
 use moefed_protocol::{NodeId, Version};
 
 use super::Controller;
 use crate::cluster_view::ClusterView;
-use crate::load::{Condition, LoadSample, LoadState, should_delay_close};
+use crate::load::{Condition, LoadSample, LoadState, NodeFailures, should_delay_close};
 
 /// A removed node can hold a site's request until its read barrier times out, and no heartbeat collects that delay.
 const REMOVAL_FAILOVER_DURATION: Duration = Duration::from_secs(5);
@@ -27,25 +29,37 @@ impl Controller {
             unavailable_nodes.is_empty() || self.has_stripe_majorities(|node| !unavailable_nodes.contains(&node));
         let is_available = has_majorities && !self.is_api_unreachable.load(Ordering::Relaxed);
         let delays = self.map_reports(|report| report.load.has_delayed_chunks);
-        let failover_nodes: Vec<_> = self
-            .health
-            .lock()
-            .iter()
-            .filter_map(|(node, health)| health.requires_failover().then_some(*node))
-            .collect();
-        let is_removal_recent = self.node_removed_at.lock().is_some_and(|it| it.elapsed() < REMOVAL_FAILOVER_DURATION);
         let sample = LoadSample {
             term: view.term,
             period_key,
             period: Duration::from_millis(duration_ms),
             period_age: Duration::from_millis(get_unix_millis().saturating_sub(start_ms).min(2 * duration_ms)),
             condition: if is_available { self.find_worst_condition() } else { Condition::Outage },
-            has_down_node: is_removal_recent || failover_nodes.iter().any(|node| self.may_receive_requests(*node)),
+            failures: self.classify_failures(view),
             is_overloaded: 2 * delays.values().filter(|has_delayed| **has_delayed).count() > delays.len(),
             stored_bytes: self.map_reports(|report| report.load.stored_bytes),
             delayed_bytes: self.map_reports(|report| report.load.delayed_bytes.unwrap_or(report.load.stored_bytes)),
         };
-        self.context.load.record_sample(sample)
+        let state = self.context.load.record_sample(sample);
+        self.context.ledger.read(|ledger| self.context.load.track_exposed_submissions(ledger));
+        state
+    }
+
+    fn classify_failures(&self, view: &ClusterView) -> NodeFailures {
+        let health_by_node = self.health.lock();
+        let mut nodes =
+            Vec::from_iter(health_by_node.iter().filter(|(_, it)| it.requires_failover()).map(|(id, _)| *id));
+        let is_believed = is_down_report_credible(view.down_nodes.len(), health_by_node.len());
+        drop(health_by_node);
+        nodes.retain(|node| self.may_receive_requests(*node));
+        let is_removal_recent = self.node_removed_at.lock().is_some_and(|it| it.elapsed() < REMOVAL_FAILOVER_DURATION);
+        if is_removal_recent || nodes.iter().any(|node| !(is_believed && view.down_nodes.contains(node))) {
+            NodeFailures::Unannounced
+        } else if nodes.is_empty() {
+            NodeFailures::None
+        } else {
+            NodeFailures::Announced(BuildHasherDefault::<DefaultHasher>::new().hash_one(nodes))
+        }
     }
 
     /// Returns whether sites may still send requests to `node`, which cannot serve them.
@@ -58,10 +72,10 @@ impl Controller {
 
     fn find_worst_condition(&self) -> Condition {
         let health_by_node = self.health.lock();
-        let conditions = health_by_node.values().filter_map(|health| {
+        let conditions = health_by_node.iter().filter_map(|(node, health)| {
             let condition = health.get_current_report()?.load.condition;
-            // One tick passes between any two answers.
-            Some(if health.detector.silent_tick_count > 1 { condition.max(Condition::Delayed) } else { condition })
+            let is_late = health.detector.is_late(self.context.rpc.round_trips.get_round_trip(*node));
+            Some(if is_late { condition.max(Condition::Delayed) } else { condition })
         });
         conditions.max().unwrap_or_default()
     }
@@ -69,13 +83,15 @@ impl Controller {
     /// Returns whether `round`, whose deadline has passed, may close now. If so, it plans the next round.
     pub(super) fn prepare_close(&self, round: Version) -> bool {
         let (load, term) = (&self.context.load, self.context.ledger.consensus.get_status().term);
+        let exposed_ids = load.get_exposed_ids();
         let reports = self.map_reports(|report| report.load.uploads.clone());
         self.context.ledger.read(|ledger| {
             let Some(state) = ledger.get_round(round) else { return true };
             let Some(overdue_ms) = get_unix_millis().checked_sub(state.deadline_ms) else { return true };
             let (period, overdue) = (Duration::from_millis(state.duration_ms), Duration::from_millis(overdue_ms));
-            let is_delayed =
-                |load: LoadState| should_delay_close(ledger, load.delay, reports.values().flatten(), overdue);
+            let is_delayed = |load: LoadState| {
+                should_delay_close(ledger, load.delay, reports.values().flatten(), exposed_ids.as_deref(), overdue)
+            };
             if overdue < ledger.get_settings().get_max_close_delay(period)
                 && load.get_current_state(term).is_none_or(is_delayed)
             {

@@ -8,6 +8,8 @@ use tokio::time::Instant;
 use super::queue::{QueueEntry, ServiceQueue};
 
 const MAX_BARRIER_AGE: Duration = Duration::from_millis(400);
+/// A barrier may wait for the previous one, for its own query, and then for the entries that it covers.
+const ROUND_TRIPS_PER_BARRIER: u32 = 4;
 
 #[derive(Default)]
 pub(crate) struct BarrierTracker {
@@ -27,8 +29,8 @@ impl BarrierTracker {
     }
 
     /// Returns whether a barrier is overdue, or the latest one has failed under `leader` within `failure_lifetime`.
-    pub fn is_stalled(&self, leader: Option<u32>, failure_lifetime: Duration) -> bool {
-        self.pending.get_max_age() > MAX_BARRIER_AGE
+    pub fn is_stalled(&self, leader: Option<u32>, failure_lifetime: Duration, round_trip: Duration) -> bool {
+        self.pending.get_max_age() > MAX_BARRIER_AGE + ROUND_TRIPS_PER_BARRIER * round_trip
             || self.failure.lock().is_some_and(|(id, time)| leader == Some(id) && time.elapsed() < failure_lifetime)
     }
 }

@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 
 /// A site needs about this long to notice that a node is silent, and to send its request to another.
 pub(super) const FAILOVER_DURATION: Duration = Duration::from_millis(1500);
+/// Once the nodes announce a failure, a site that waits for the failed node has left it within this time.
+pub(super) const ANNOUNCEMENT_DURATION: Duration = Duration::from_secs(1);
 /// A site that has seen an overload repeats a request only after this long.
 const MAX_FAILOVER_DURATION: Duration = Duration::from_secs(6);
 /// A site and its TCP connections retry after as long as the outage has lasted, until their timeouts end the backoff.
@@ -26,6 +28,17 @@ pub(crate) enum Condition {
     Outage,
 }
 
+/// The nodes that sites may still send requests to, and that cannot serve them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum NodeFailures {
+    #[default]
+    None,
+    /// Every response names all of them as down, so that sites avoid them. The value identifies the set.
+    Announced(u64),
+    /// Any site can run into one of them at any time.
+    Unannounced,
+}
+
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub(crate) struct DelayClock {
@@ -37,7 +50,13 @@ pub(crate) struct DelayClock {
     pub(super) healthy_duration: Duration,
     /// The time until every site has retried after an outage.
     remaining_recovery: Duration,
+    /// Release 0.3.1 reads this instead of `failures`.
     pub(super) has_down_node: bool,
+    failures: NodeFailures,
+    /// The time since `failures` last changed or was unannounced.
+    pub(super) failure_age: Duration,
+    /// Sites may have synced for this period without learning of `failures`.
+    pub(super) has_new_failure: bool,
     /// The part of this period's reading that stands for failovers, which delay only the uploads in progress.
     pub(super) failover_reading: Duration,
     pub(super) period: Duration,
@@ -52,6 +71,7 @@ impl DelayClock {
         (self.healthy_reading, self.period_start_reading) = (self.reading, self.reading);
         (self.remaining_recovery, self.failover_reading, self.period) = (Duration::ZERO, Duration::ZERO, period);
         (self.remaining_failover, self.overlap_reading) = (Duration::ZERO, Duration::ZERO);
+        self.has_new_failure = false;
     }
 
     pub fn is_running(&self) -> bool {
@@ -73,7 +93,19 @@ impl DelayClock {
         MAX_FAILOVER_DURATION + self.period / 50
     }
 
-    pub(super) fn record_interval(&mut self, elapsed: Duration, condition: Condition, has_down_node: bool) {
+    /// Records the interval in which the leader was lost and replaced. The other nodes held their requests meanwhile, so no
+    /// site backs off, and they announced the failure without a leader.
+    pub(super) fn record_election(&mut self, elapsed: Duration, failures: NodeFailures) {
+        self.record_interval(elapsed, Condition::Delayed, failures);
+        self.failure_age = self.failure_age.max(elapsed.saturating_sub(super::MAX_TICK_INTERVAL));
+    }
+
+    pub(super) fn record_interval(&mut self, elapsed: Duration, condition: Condition, failures: NodeFailures) {
+        let is_new =
+            std::mem::replace(&mut self.failures, failures) != failures || failures == NodeFailures::Unannounced;
+        self.failure_age = if is_new { Duration::ZERO } else { self.failure_age + elapsed };
+        self.has_new_failure |= self.failure_age < ANNOUNCEMENT_DURATION;
+        let has_down_node = failures != NodeFailures::None;
         self.remaining_failover = self.remaining_failover.saturating_sub(elapsed);
         if self.has_down_node && !has_down_node {
             let duration = self.compute_failover_duration();

@@ -13,7 +13,7 @@ mod plan;
 mod queue;
 mod uploads;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,8 +28,8 @@ use tokio::time::Instant;
 pub(crate) use self::barriers::BarrierTracker;
 pub(crate) use self::close::should_delay_close;
 use self::decoding_shares::DecodingShares;
-pub(crate) use self::delay::Condition;
-use self::delay::DelayClock;
+use self::delay::{ANNOUNCEMENT_DURATION, DelayClock};
+pub(crate) use self::delay::{Condition, NodeFailures};
 use self::meter::RoundMeter;
 use self::plan::{LoadPlan, RoundLoad};
 use self::queue::{QueueEntry, ServiceQueue};
@@ -39,6 +39,9 @@ use crate::failure_detector::{DOWN_TICK_COUNT, TICK_INTERVAL};
 
 /// A longer interval between two of the leader's ticks is an outage.
 const MAX_TICK_INTERVAL: Duration = TICK_INTERVAL.saturating_mul(DOWN_TICK_COUNT);
+
+/// A longer interval before a new leader's first tick has a further cause than the loss of the old leader.
+const MAX_ELECTION_DURATION: Duration = Duration::from_millis(1500);
 
 /// What a node tells the leader of its load.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -97,7 +100,7 @@ pub(crate) struct LoadSample {
     /// The time since sites could start this period's sync.
     pub period_age: Duration,
     pub condition: Condition,
-    pub has_down_node: bool,
+    pub failures: NodeFailures,
     pub is_overloaded: bool,
     pub stored_bytes: BTreeMap<NodeId, u64>,
     pub delayed_bytes: BTreeMap<NodeId, u64>,
@@ -118,6 +121,8 @@ struct TrackedState {
     /// Each node's counters at the leader's previous tick.
     stored_bytes: BTreeMap<NodeId, u64>,
     delayed_bytes: BTreeMap<NodeId, u64>,
+    /// The submissions that were pending when sites learned of the latest failure, if this node led then.
+    exposed_ids: Option<Arc<BTreeSet<SubmissionId>>>,
 }
 
 /// Copies `new_counters` into `counters`, and returns their total increase.
@@ -152,10 +157,19 @@ impl Load {
         id: SubmissionId,
         base_version: Version,
         lateness: Duration,
+        has_failed_over: Option<bool>,
     ) -> QueueEntry<'_> {
         let (site, first_reading, idle_duration) =
             (site.clone(), self.get_state().delay.healthy_reading, Duration::ZERO);
-        self.uploads.record_request(UploadReport { site, id, base_version, first_reading, lateness, idle_duration });
+        self.uploads.record_request(UploadReport {
+            site,
+            id,
+            base_version,
+            first_reading,
+            lateness,
+            has_failed_over,
+            idle_duration,
+        });
         self.queue.add_request()
     }
 
@@ -170,7 +184,8 @@ impl Load {
         }
     }
 
-    pub fn build_report(&self, ledger: &Ledger, has_stalled_barrier: bool) -> LoadReport {
+    pub fn build_report(&self, ledger: &Ledger, has_stalled_barrier: bool, round_trip: Duration) -> LoadReport {
+        self.queue.set_round_trip(round_trip);
         LoadReport {
             condition: self.queue.get_condition(),
             stored_bytes: self.queue.get_stored_bytes(),
@@ -205,6 +220,7 @@ impl Load {
         let byte_count = update_counters(&mut tracked.stored_bytes, sample.stored_bytes);
         let delayed_byte_count = update_counters(&mut tracked.delayed_bytes, sample.delayed_bytes);
         let state = &mut tracked.state;
+        let is_succession = state.term != sample.term && matches!(sample.failures, NodeFailures::Announced(_));
         (state.term, state.is_overloaded) = (sample.term, sample.is_overloaded);
         state.sampled_duration += elapsed;
         state.set_planned_period(sample.period);
@@ -213,10 +229,28 @@ impl Load {
             state.delay.start_period(sample.period);
             state.meter = RoundMeter::default();
         }
-        state.delay.record_interval(elapsed, condition, sample.has_down_node);
+        if is_succession && elapsed < MAX_ELECTION_DURATION && sample.condition < Condition::Outage {
+            state.delay.record_election(elapsed, sample.failures);
+        } else {
+            state.delay.record_interval(elapsed, condition, sample.failures);
+        }
         state.meter.record_interval(elapsed, condition, byte_count, delayed_byte_count > 0);
         tracing::trace!(?elapsed, ?condition, byte_count, delayed_byte_count, "load sampled");
         *state
+    }
+
+    /// Follows [`Self::record_sample`].
+    pub fn track_exposed_submissions(&self, ledger: &Ledger) {
+        let mut tracked = self.tracked.lock();
+        if tracked.state.delay.failure_age < ANNOUNCEMENT_DURATION {
+            tracked.exposed_ids = Some(Arc::new(
+                close::iterate_open_histories(ledger).flatten().flat_map(|it| it.pending.clone()).collect(),
+            ));
+        }
+    }
+
+    pub fn get_exposed_ids(&self) -> Option<Arc<BTreeSet<SubmissionId>>> {
+        self.tracked.lock().exposed_ids.clone()
     }
 
     /// Plans the round after `round`, which this leader is about to close `close_delay` after its deadline.
@@ -244,7 +278,7 @@ mod tests {
             period: Duration::from_secs(900),
             period_age: TICK_INTERVAL,
             condition: Condition::Healthy,
-            has_down_node: false,
+            failures: NodeFailures::None,
             is_overloaded: false,
             stored_bytes: BTreeMap::new(),
             delayed_bytes: BTreeMap::new(),

@@ -12,20 +12,29 @@ use tokio::time::Instant;
 
 use super::Condition;
 
-/// A healthy node answers in a few tens of milliseconds.
-const MAX_HEALTHY_AGE: Duration = Duration::from_millis(200);
+/// A healthy node works on a request for a few tens of milliseconds.
+const MAX_PROCESSING_DURATION: Duration = Duration::from_millis(200);
+/// A commit takes up to this many round trips between nodes, and so does a copy on a connection that has been idle.
+const ROUND_TRIPS_PER_REQUEST: u32 = 5;
 /// Spans the intervals in which an overloaded node happens to have no request.
 const DELAY_LIFETIME: Duration = Duration::from_secs(3);
+
+/// Returns the age from which a request counts as delayed. `round_trip` is that of the node's farthest peer.
+fn compute_max_healthy_age(round_trip: Duration) -> Duration {
+    MAX_PROCESSING_DURATION + ROUND_TRIPS_PER_REQUEST * round_trip
+}
 
 #[derive(Default)]
 pub(crate) struct ServiceQueue {
     /// By arrival index.
     arrival_times: Mutex<BTreeMap<u64, Instant>>,
     arrival_count: AtomicU64,
+    /// As of the latest report.
+    round_trip: Mutex<Duration>,
     stored_bytes: AtomicU64,
-    /// The part of `stored_bytes` that waited for more than `MAX_HEALTHY_AGE`.
+    /// The part of `stored_bytes` that was delayed.
     delayed_bytes: AtomicU64,
-    /// When a chunk was last stored after more than `MAX_HEALTHY_AGE`.
+    /// When a delayed chunk was last stored.
     delayed_at: Mutex<Option<Instant>>,
 }
 
@@ -37,7 +46,7 @@ impl QueueEntry<'_> {
     pub fn record_stored_bytes(self, byte_count: usize) {
         let Self(queue, index) = self;
         queue.stored_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
-        if queue.arrival_times.lock()[&index].elapsed() > MAX_HEALTHY_AGE {
+        if queue.arrival_times.lock()[&index].elapsed() > compute_max_healthy_age(*queue.round_trip.lock()) {
             queue.delayed_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
             *queue.delayed_at.lock() = Some(Instant::now());
         }
@@ -73,9 +82,14 @@ impl ServiceQueue {
         self.delayed_bytes.load(Ordering::Relaxed)
     }
 
+    pub(super) fn set_round_trip(&self, round_trip: Duration) {
+        *self.round_trip.lock() = round_trip;
+    }
+
     pub(super) fn get_condition(&self) -> Condition {
+        let max_age = compute_max_healthy_age(*self.round_trip.lock());
         let (arrival_times, now) = (self.arrival_times.lock(), Instant::now());
-        match arrival_times.values().take_while(|time| now - **time > MAX_HEALTHY_AGE).count() {
+        match arrival_times.values().take_while(|time| now - **time > max_age).count() {
             0 => Condition::Healthy,
             old_count if 2 * old_count < arrival_times.len() => Condition::Delayed,
             _ => Condition::Saturated,

@@ -25,6 +25,9 @@ pub(crate) struct UploadReport {
     pub first_reading: Duration,
     /// By how much the site expects to miss the deadline without any delay of the cluster.
     pub lateness: Duration,
+    /// Whether the site has repeated a request in this round. It is `None` if the site does not say.
+    #[serde(default)]
+    pub has_failed_over: Option<bool>,
     /// The time since the latest request.
     pub idle_duration: Duration,
 }
@@ -56,7 +59,10 @@ impl UploadTracker {
     pub fn record_request(&self, upload: UploadReport) {
         let (mut uploads, now) = (self.uploads.lock(), Instant::now());
         match uploads.get_mut(&upload.site).filter(|(known, _)| known.id == upload.id) {
-            Some((known, time)) => (known.lateness, *time) = (known.lateness.max(upload.lateness), now),
+            Some((known, time)) => {
+                (known.lateness, *time) = (known.lateness.max(upload.lateness), now);
+                known.has_failed_over = known.has_failed_over.max(upload.has_failed_over);
+            }
             None => drop(uploads.insert(upload.site.clone(), (upload, now))),
         }
     }

@@ -1,14 +1,15 @@
 //! Encodes the quantized download that most sites will request, while its weights are still in memory.
 //!
 //! That is the whole stripe after an import, and after a merge the difference from the copy that sites last got. Only
-//! the replica that sites ask first does it, on a quarter of its cores. If the cache can keep the weights, it waits until
+//! the replica that nearby sites ask first does it, on a quarter of its cores. If the cache can keep the weights, it waits until
 //! this node has reported its hashes. It only saves time: a download that is not ready is encoded on request.
 
 use std::sync::Arc;
 
 use moefed_blobs::{BlobId, Catalog};
 use moefed_platform::process::{get_core_count, spawn};
-use moefed_protocol::Group;
+use moefed_protocol::api::DISTANCE_TOLERANCE;
+use moefed_protocol::{Group, NodeId};
 use tokio::sync::{Semaphore, mpsc};
 
 use super::downloads::Downloads;
@@ -37,6 +38,7 @@ pub(super) async fn prepare_downloads(downloads: Arc<Downloads>, mut new_weights
 
 fn is_first_to_serve(downloads: &Downloads, blob: BlobId) -> bool {
     let (ledger, peers) = (&downloads.ledger, &downloads.replica.peers);
-    let first_replica = ledger.get_placement(blob.stripe).replicas.into_iter().find(|node| !peers.is_down(*node));
+    let is_alternative = |node: &NodeId| !peers.is_down(*node) && peers.get_round_trip(*node) < DISTANCE_TOLERANCE;
+    let first_replica = ledger.get_placement(blob.stripe).replicas.into_iter().find(is_alternative);
     first_replica == Some(peers.node_id) && ledger.read(get_layout).get_stripe(blob.stripe).group != Group::Frozen
 }

@@ -143,6 +143,48 @@ fn drained_node_that_is_down_delays_no_close() {
     });
 }
 
+#[test]
+fn node_that_stays_down_delays_no_later_close() {
+    for (is_paused, has_begun) in [(true, true), (true, false), (false, true), (false, false)] {
+        run_with_cluster(create_options(4), async |cluster| {
+            let leader_index = cluster.find_leader().await;
+            let (leader, follower) = (cluster.get_node(leader_index), cluster.get_node((leader_index + 1) % 4));
+            if is_paused {
+                follower.process.pause()
+            } else {
+                follower.process.crash()
+            }
+            cluster.submit_accepted(0).await;
+            cluster.admin.wait_for_version(Version(1)).await.unwrap();
+            RawSubmission::new(&cluster, 0, 1, &[1]).submit(&leader).await.unwrap();
+            sleep_until_before_deadline(&cluster, 1000).await;
+            if has_begun {
+                RawSubmission::new(&cluster, 1, 1, &[1]).begin(&leader).await.unwrap();
+            }
+            cluster.admin.wait_for_version(Version(2)).await.unwrap();
+            let record = cluster.admin.get_round_record(Version(2)).await.unwrap();
+            assert_eq!(record.closed_at_ms, record.due_at_ms, "is_paused = {is_paused}, has_begun = {has_begun}");
+        });
+    }
+}
+
+/// The process has not synced, so it learns of the failure only when its first requests have met it.
+#[test]
+fn new_site_process_is_accepted_beside_a_node_that_fell_silent_in_an_earlier_round() {
+    for node_index in 0..4 {
+        run_with_cluster(create_options(4), async |cluster| {
+            cluster.open_site(1).await.sync(None).await.unwrap();
+            cluster.get_node(node_index).process.pause();
+            cluster.submit_accepted(0).await;
+            cluster.admin.wait_for_version(Version(1)).await.unwrap();
+            cluster.submit_accepted(0).await;
+            sleep_until_before_deadline(&cluster, 500).await;
+            let receipt = cluster.open_site(1).await.submit(create_input(Version(1), 1)).await.unwrap();
+            assert_eq!(receipt.status, Verdict::Accepted, "node_index = {node_index}");
+        });
+    }
+}
+
 /// Round 1 has one submission, and a running follower is removed `lead_ms` before its deadline.
 async fn remove_follower_before_deadline(cluster: &TestCluster, lead_ms: u64) {
     cluster.submit_accepted(0).await;

@@ -12,6 +12,7 @@ mod close_delay;
 mod damaged_stores;
 mod disk_placement;
 mod disk_reservations;
+mod distance;
 mod early_chunks;
 mod evaluations;
 mod expert_advice;
