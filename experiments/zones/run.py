@@ -29,7 +29,9 @@ def main() -> None:
     binary, scenario, *values = sys.argv[1:]
     round_trip_ms, site_count, expert_bytes = [*values, *["70", "60", "80000"][len(values) :]]
     faults = SCENARIOS[scenario]
-    options = f"--sites {site_count} --expert-bytes {expert_bytes} --rounds {len(faults)} --round-duration {ROUND_SECONDS}s"
+    options = (
+        f"--sites {site_count} --expert-bytes {expert_bytes} --rounds {len(faults)} --round-duration {ROUND_SECONDS}s"
+    )
     simulate = [binary, "simulate", "--encoding", "quantized", "--weights-format", "quantized", "--workload"]
     workload = json.loads(subprocess.check_output([*simulate, "deadline-burst", *options.split(), "--print-workload"]))
     for workload_round, fault in zip(workload["rounds"], faults, strict=True):

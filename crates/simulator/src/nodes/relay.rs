@@ -9,7 +9,6 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Instant;
 
 use moefed_platform::{Link, LinkShape};
 use moefed_provision::PortReservation;
@@ -120,9 +119,9 @@ impl Network {
         let source_index = match destination.kind {
             ListenerKind::Api => None,
             ListenerKind::Peer => {
-                let (network, accepted_at) = (self.clone(), Instant::now());
-                let ports = (inbound.peer_addr()?.port(), inbound.local_addr()?.port());
-                let owner = spawn_blocking(move || network.owners.find_owner(ports, accepted_at)).await?;
+                let (network, ports) = (self.clone(), (inbound.peer_addr()?.port(), inbound.local_addr()?.port()));
+                let owner = spawn_blocking(move || network.owners.find_owner(ports.0, ports.1)).await?;
+                let owner = owner.inspect_err(|error| eprintln!("cannot find the node of a connection: {error}"))?;
                 Some(owner.ok_or_else(|| io::Error::other("the connection's node has closed it"))?)
             }
         };
