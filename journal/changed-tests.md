@@ -64,7 +64,7 @@ seven were edited.
 
 ## Changed after that review
 
-By the model that ran the whole suite, and read by no other.
+By the model that ran the whole suite. [The last section](#second-reading-of-the-changes-from-6c194703-on) has their second reading.
 
 | Test | Change |
 |---|---|
@@ -172,3 +172,30 @@ See [private-round.md](private-round.md). A kill before that time now discards t
 | `client`: `site_abandons_its_request_to_a_silent_node` | Expects the answer within 0.5 s of a 1.5 s pause, instead of a retry with the cause "is down" at any time | A small request is repeated once its node's probe is overdue, before the node counts as down |
 | `https-server`: `stalled_bulk_connection_fails_without_a_timeout_of_another_connection`, expected to fail | Replaced by `reported_stall_replaces_a_connection_only_if_that_has_been_silent` and the system test `test_upload_leaves_a_stalled_tunnel` | The client reports a stall, because only it knows the link's rate (W11b) |
 | `server`: `submissions_complete_in_a_severe_congestion_of_all_links` | No longer expected to fail, and runs 2 of its 30 trials. All 30 passed once, in 9 minutes | The send window follows the link's rate (M2b) |
+
+## Second reading of the changes from 6c194703 on
+
+A model that wrote none of the product read the diff of every existing test from 6c194703 to 1998d58d, and that commit's own changes.
+It planted no old bug again. No existing seed or timeout changed, except where a row says so.
+
+| Test | Verdict |
+|---|---|
+| `promises`: `check_data_minimization`, `training_site.py` | Accepted. The key is documented, and the checks of the markers are unchanged. No history now has a withheld bare vector, which `own_loop` covers |
+| `disks/test_upgrade.py` (D4c) | **Less strict.** The assertion can no longer fail the test, and the filler is deleted before the cluster must be ready. The test still shows that the node opens on a full disk. D4c is a known issue, and the test was new in this release |
+| `test_unsent_tensors.py`, G15 | As strict. New tests require the refusal of an undeclared cache, and of a changed buffer in every round until it is restored |
+| Three replicas down instead of two; the deleted test of the move after 30 s | As strict under the new rule. The move is now tested only with full disks |
+| `determinism`: the P1 check | It counts more holders, as the invariant does, and still requires two. It takes the hashes from the sites' requests, which is more independent |
+| `test_restarts.py`: `slow-loading`, `work-before-submit` (PD6) | **Less strict, because a rule changed.** The first was `accepted` and is now `deferred`. The second now asserts the outcome that was the known issue. Both gained exact assertions on the charge |
+| The other tests of the private release, and the ports to the device's sum | As strict. `test_late_restart_...` is stricter |
+| The restarts that became reboots | As strict: a reboot is what a restart used to be |
+| `a_rolled_back_voter_does_not_help_...` | Accepted, although its timing changed. The 15 s restore its premise, a node that lags, and the assertion is the same |
+| `concurrent_read_barriers_share_requests` | As strict: the upper bound is the same |
+| `submissions_complete_in_a_severe_congestion_...` | Stricter than the expected failure, but CI runs 2 of its 30 trials |
+| `site_abandons_its_request_...`, W11b | Stricter |
+
+The reader made these changes itself, and no other model has read them.
+
+| Test | Change |
+|---|---|
+| `promises`: `kill_gate_replicas` | An acknowledgement is a violation only if the gate has no substitute. `zones.py` adds an outage of all three replicas, and wipes the survivor after an acknowledgement on a substitute |
+| `promises`: every restart | Half of them remove the boot record, from a separate random stream. Otherwise they would rarely reach the poll. `resume_on_majority` always does |
