@@ -14,7 +14,7 @@ use pyo3::prelude::*;
 const MAX_QUEUED_WARNING_COUNT: usize = 1000;
 const DOWNLOAD_TEMPLATE: &str = "Downloading version {msg} {wide_bar} {percent}%, {eta} left";
 /// A shorter download, as in most rounds, shows nothing.
-const PROGRESS_DELAY: Duration = Duration::from_secs(10);
+const PROGRESS_DELAY: Duration = Duration::from_secs(8);
 
 #[derive(Default)]
 pub struct ClientLog {
