@@ -85,12 +85,12 @@ def build_model(value):
 def test_revert_ends_at_its_timeout():
     """Regression: `model revert --timeout 3s` waits without end or output while the open round cannot be published.
 
-    Two of five nodes are down, so the ledger has a quorum and some stripes have none.
+    Three of six nodes are down, so the ledger has a quorum and some stripes have no replica.
     """
-    cluster = Cluster(model=build_model(0.0), node_count=5)
+    cluster = Cluster(model=build_model(0.0), node_count=6)
     (site,) = cluster.open_sites(1)
     site.submit(site.sync().version, build_model(0.125), tokens=dict.fromkeys(range(EXPERT_COUNT), 100))
-    cluster.stop_nodes("n3", "n4")
+    cluster.stop_nodes("n3", "n4", "n5")
     cluster.run_command("account", "list", check=True)
     arguments = ("model", "revert", "--version", "0")
     try:

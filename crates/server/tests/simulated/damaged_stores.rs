@@ -495,3 +495,26 @@ fn node_that_restarts_without_completing_a_write_is_replaced() {
         assert_eq!(cluster.admin.get_status().await.unwrap().nodes[index as usize].stripe_count, 0);
     });
 }
+
+#[test]
+fn restarted_node_is_ready_before_it_has_verified_its_history() {
+    let mut options = create_options(3);
+    options.settings.retained_rounds = 10;
+    run_with_cluster(options, async |cluster| {
+        for _ in 0..8 {
+            cluster.run_round().await;
+        }
+        for site_index in 0..2 {
+            cluster.submit_accepted(site_index).await;
+        }
+        let index = (cluster.find_leader().await + 1) % 3;
+        cluster.start_node(index).await;
+        cluster.get_node(index).process.set_max_blocking_delay(Duration::from_millis(200));
+        let started_at = tokio::time::Instant::now();
+        let status = cluster.wait_until_ready().await;
+        assert!(status.problems.concat().contains("is verifying its store"), "{:?}", status.problems);
+        let ready_duration = started_at.elapsed();
+        cluster.wait_for_status("the verification", |status| status.problems.is_empty()).await;
+        println!("ready after {ready_duration:?}, verified after {:?}", started_at.elapsed());
+    });
+}
