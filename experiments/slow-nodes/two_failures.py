@@ -7,14 +7,18 @@ uses the network of run.py:
 """
 
 import argparse
+import itertools
 import json
 import tempfile
+import threading
+import time
 from pathlib import Path
 
-from ingest import read_sample
+from ingest import Sample, read_events, read_sample
 from run import create_network, limit_link, print_report, run_command, start_workload
 
 NODE_COUNT, ZONE_COUNT = 6, 3
+SAMPLE_INTERVAL_SECONDS = 0.5
 ENCODING_OPTIONS = "--encoding quantized --weights-format quantized"
 
 
@@ -33,6 +37,22 @@ def build_workload(arguments: argparse.Namespace) -> str:
     return json.dumps(workload)
 
 
+def sample_links(samples: list[Sample]) -> None:
+    while True:
+        samples.append(read_sample(NODE_COUNT))
+        time.sleep(SAMPLE_INTERVAL_SECONDS)
+
+
+def print_timeline(arguments: argparse.Namespace, directory: Path, samples: list[Sample]) -> None:
+    [fault] = read_events(directory / f"node-{arguments.victims[0]}.jsonl", "fault")
+    print("seconds after the failure; percent of each node's link, inbound and outbound")
+    for first, last in itertools.pairwise(sample for sample in samples if -2 < sample.time - fault["time"] < 11):
+        starts, ends = (sample.inbound_bytes + sample.outbound_bytes for sample in (first, last))
+        scale = 8e-4 / arguments.link_mbps / (last.time - first.time)
+        percentages = (f"{(end - start) * scale:4.0f}" for start, end in zip(starts, ends, strict=True))
+        print(f"{last.time - fault['time']:5.1f}", *percentages)
+
+
 def measure_rounds(arguments: argparse.Namespace, directory: Path) -> None:
     node_options = [f'zone = "zone-{index % ZONE_COUNT}"' for index in range(NODE_COUNT)]
     # The default repair rate, 200 MB/s, is about the rate of the unscaled links.
@@ -41,9 +61,12 @@ def measure_rounds(arguments: argparse.Namespace, directory: Path) -> None:
     with start_workload(arguments.binary, directory, workload, node_options, resources, ENCODING_OPTIONS) as run_rounds:
         for index in range(NODE_COUNT):
             limit_link(index, arguments.link_mbps, arguments.link_mbps)
-        first_sample = read_sample(NODE_COUNT)
+        samples: list[Sample] = []
+        threading.Thread(target=sample_links, args=(samples,), daemon=True).start()
         run_rounds(False)
-        received_bytes = sum(read_sample(NODE_COUNT).inbound_bytes) - sum(first_sample.inbound_bytes)
+        received_bytes = sum(samples[-1].inbound_bytes) - sum(samples[0].inbound_bytes)
+    if arguments.victims and arguments.timeline:
+        print_timeline(arguments, directory, samples)
     print_report(directory / "report.json")
     report = json.loads((directory / "report.json").read_text())
     merged_bytes = sum(record["merged_bytes"] for record in report["rounds"])
@@ -65,6 +88,7 @@ def main() -> None:
     parser.add_argument("--link-mbps", type=int, default=190)
     parser.add_argument("--round-seconds", type=int, default=30)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--timeline", action="store_true", help="print the links' utilization around the failure")
     parser.add_argument("--directory", type=Path, help="a new directory that keeps the logs")
     arguments = parser.parse_args()
     create_network(NODE_COUNT)

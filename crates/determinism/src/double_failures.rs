@@ -1,4 +1,4 @@
-//! P9 on six nodes in three zones: any two fail during the uploads, or a zone and a minute later any other node.
+//! P9 on six nodes in three zones, up to 70 ms apart: any two fail during the uploads, or a zone and a minute later any other node.
 //!
 //! Every site must be accepted, and two rounds published, while the nodes are down. Then they return with intact, old or
 //! empty disks, and each stripe must again have one replica in each zone and no substitute. A broken promise is a panic,
@@ -69,6 +69,12 @@ pub async fn run_rounds(simulation: Simulation) -> Coverage {
 
     let cluster = TestCluster::start_empty(simulation, options).await;
     cluster.import_model(create_source(0)).await;
+    let round_trip = Duration::from_millis(choose_item(&cluster.simulation, &[0, 70]));
+    for (node, other) in (0..NODE_COUNT).flat_map(|node| (0..node).map(move |other| (node, other))) {
+        if node % ZONE_COUNT != other % ZONE_COUNT {
+            cluster.network.set_round_trip(&format_host(node), &format_host(other), round_trip);
+        }
+    }
     let mut sites = Vec::new();
     for index in 0..SITE_COUNT {
         let site = cluster.create_site(&format!("site-{index}"));
@@ -157,15 +163,15 @@ async fn run_round(
     };
     let fail_nodes = async {
         let failure_time = deadline - simulation.choose_duration(5 * SECOND);
-        // A broken link leaves some acknowledged chunks without a third copy, so only their sites can restore them.
-        if let [first_node, second_node] = failing_nodes
-            && simulation.choose_bool(0.3)
+        // Broken links leave some acknowledged chunks without a third copy, so only their sites can restore them.
+        // The initial replica sets are nodes 0 to 2 and nodes 3 to 5.
+        let is_third_replica = |node: &u32| failing_nodes.iter().all(|other| other != node && other / 3 == node / 3);
+        if let Some(third_node) = (0..NODE_COUNT).find(is_third_replica).filter(|_| failing_nodes.len() == 2)
+            && simulation.choose_bool(0.5)
         {
-            sleep_until(failure_time - SECOND / 2).await;
-            let other_node =
-                choose_item(simulation, &Vec::from_iter((0..NODE_COUNT).filter(|it| !failing_nodes.contains(it))));
-            for node in [first_node, second_node] {
-                cluster.network.partition_hosts(&format_host(node), &format_host(other_node));
+            sleep_until(failure_time - simulation.choose_duration(2 * SECOND)).await;
+            for node in failing_nodes {
+                cluster.network.partition_hosts(&format_host(node), &format_host(third_node));
             }
         }
         sleep_until(failure_time).await;

@@ -2,12 +2,14 @@
 //!
 //! Every committed chunk and every retained version must then survive a power loss of all nodes on two of its stripe's
 //! replicas, substitutes and former substitutes. The check is repeated in each new epoch of the stripe, so it covers
-//! the entries that remove a holder. Repair and the sites' spools would otherwise hide a violation from the clients.
+//! the entries that remove a holder. In the epoch of its commit, a blob needs two of the holders that will remain.
+//! Repair and the sites' spools would otherwise hide a violation from the clients.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use moefed_ledger::Ledger;
+use moefed_protocol::placement::ReplicaMove;
 use moefed_protocol::{Hash, NodeId, Placement, StripeIndex, Version};
 use moefed_server::LedgerView;
 
@@ -25,8 +27,8 @@ pub struct DurabilityState {
     pub has_node_failed: bool,
     /// The latest that any node has applied.
     pub placement: Placement,
-    /// The blobs checked so far, each with the placement epoch of its stripe.
-    checked_blobs: BTreeSet<(StripeIndex, u64, Hash)>,
+    /// The blobs checked so far, each with the epoch of its stripe at the latest check.
+    checked_blobs: BTreeMap<(StripeIndex, Hash), u64>,
 }
 
 /// Follows one node's ledger until its process ends.
@@ -45,8 +47,8 @@ fn check_ledger(world: &World, state: &mut DurabilityState, ledger: &Ledger) {
     let Some(layout) = ledger.get_layout().filter(|_| ledger.is_open()) else { return };
     state.latest_version = ledger.get_latest_version();
     state.has_node_failed |= ledger.iterate_nodes().any(|node| node.is_failed);
-    let is_new_placement = state.placement != *ledger.get_placement();
-    state.placement.clone_from(ledger.get_placement());
+    let previous_placement = std::mem::replace(&mut state.placement, ledger.get_placement().clone());
+    let is_new_placement = state.placement != previous_placement;
     for stripe in state.placement.stripes.iter().filter(|_| is_new_placement) {
         let events = [
             ("substitute", !stripe.substitutes.is_empty()),
@@ -64,13 +66,23 @@ fn check_ledger(world: &World, state: &mut DurabilityState, ledger: &Ledger) {
     let weights = weights.map(|(stripe, hash)| ("weights", stripe, *hash, layout.get_stripe(stripe).get_f32_bytes()));
     for (kind, stripe, hash, length) in chunks.chain(weights) {
         let placement = ledger.get_placement().get_stripe(stripe);
-        if !state.checked_blobs.insert((stripe, placement.epoch, hash)) {
+        let checked_epoch = state.checked_blobs.insert((stripe, hash), placement.epoch);
+        if checked_epoch == Some(placement.epoch) {
             continue;
         }
         world.count_event("durability check");
-        let lasting_holders =
-            placement.replicas.iter().chain(&placement.substitutes).chain(&placement.former_substitutes);
-        let holders: Vec<_> = lasting_holders.filter(|node| holds_blob(world, **node, hash, length)).collect();
+        let is_of_this_epoch =
+            checked_epoch.is_none() && previous_placement.stripes.get(stripe.to_usize()) == Some(placement);
+        let mut holders = [&placement.replicas[..], &placement.substitutes].concat();
+        match placement.replica_move {
+            _ if !is_of_this_epoch => holders.extend(&placement.former_substitutes),
+            Some(ReplicaMove { outgoing, incoming }) => {
+                holders.retain(|node| ![outgoing, incoming].contains(node));
+                holders.push(incoming);
+            }
+            None => {}
+        }
+        holders.retain(|node| holds_blob(world, *node, hash, length));
         if 2 * holders.len() <= placement.replicas.len() {
             world
                 .report_violation(format!("P1: {kind} {hash:?} of stripe {stripe} is on {holders:?} of {placement:?}"));

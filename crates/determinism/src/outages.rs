@@ -1,8 +1,12 @@
 //! Faults that take two replicas of a stripe away at once, so that the ledger substitutes them.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::sleep;
+use moefed_platform::process::spawn;
+use moefed_protocol::admin::AdminAction;
+use moefed_protocol::{NodeId, StripePlacement};
+use tokio::time::{sleep, timeout};
 
 use crate::machine::Machine;
 use crate::world::World;
@@ -73,13 +77,52 @@ async fn fail_nodes(world: &World, victims: &[usize], failures: &[Failure], max_
     futures::future::join_all(victims.iter().map(fail)).await;
 }
 
-/// Fails some nodes at a random step of a round or a move. Returns the index of one, whose outage has just ended.
-pub async fn run_outage(world: &World) -> Option<usize> {
+/// Leaves the `victims`, which have returned, no space for chunks at about the time that their substitutes leave. They
+/// still answer and report. Meanwhile another replica of one of their stripes may be drained.
+async fn refuse_chunks(world: &Arc<World>, victims: &[usize]) {
+    let is_victim = |node: &NodeId| victims.contains(&(node.0 as usize));
+    let find_stripe = |predicate: fn(&StripePlacement) -> bool| {
+        let state = world.durability.lock();
+        state.placement.stripes.iter().find(|it| predicate(it) && it.replicas.iter().any(is_victim)).cloned()
+    };
+    let Some(stripe) = find_stripe(StripePlacement::has_any_substitutes) else { return };
+    let has_reached_step = async {
+        match world.simulation.choose_index(3) {
+            0 => {}
+            1 => sleep(world.simulation.choose_duration(Duration::from_secs(1))).await,
+            _ => {
+                while find_stripe(|stripe| !stripe.former_substitutes.is_empty()).is_none() {
+                    sleep(Duration::from_millis(10)).await;
+                }
+            }
+        }
+    };
+    let _ = timeout(MAX_OUTAGE_DURATION, has_reached_step).await;
+    world.count_event("returned nodes without space");
+    let disks = victims.iter().map(|index| &world.nodes[*index].disk);
+    let free_bytes = world.scenario.resources.reserved_disk_bytes;
+    disks.clone().for_each(|disk| disk.set_capacity_bytes(Some(disk.count_used_bytes() + free_bytes)));
+    if let Some(node) =
+        stripe.replicas.iter().find(|node| !is_victim(node)).filter(|_| world.simulation.choose_bool(0.5))
+    {
+        let (admin, name) = (world.open_admin(), world.nodes[node.0 as usize].host.clone());
+        spawn(async move { drop(admin.execute(AdminAction::DrainNode { name }).await) });
+    }
+    sleep(world.simulation.choose_duration(MAX_OUTAGE_DURATION)).await;
+    disks.for_each(|disk| disk.set_capacity_bytes(None));
+}
+
+/// Fails some nodes at a random step of a round or a move. May return the index of one whose outage has just ended.
+pub async fn run_outage(world: &Arc<World>) -> Option<usize> {
     let patterns = ["/chunks/", "/commit", "CheckDeadline", "Publish", "ApplyMovePlan", "/peer/consensus/append"];
     world.request_monitor.wait_for_request(world.choose_item(&patterns)).await;
     sleep(world.simulation.choose_duration(Duration::from_millis(20))).await;
     let victims = choose_victims(world);
     fail_nodes(world, &victims, &[Failure::Kill, Failure::Pause, Failure::Isolate], MAX_OUTAGE_DURATION).await;
+    if !victims.is_empty() && world.simulation.choose_bool(0.5) {
+        refuse_chunks(world, &victims).await;
+        return None;
+    }
     victims.first().copied()
 }
 

@@ -9,7 +9,7 @@ import time
 import pytest
 from blake3 import blake3
 
-from system.harness import ApiCluster, block_ports, expect_failure, measure_wait
+from system.harness import ApiCluster, block_ports, measure_wait
 from system.harness.constant_submissions import TIMEOUT_SECONDS
 
 FIRST_GROUP_ID, PROGRESS_TIMEOUT_SECONDS = 20000, 30
@@ -31,7 +31,7 @@ def list_voters(cluster):
 
 
 def test_rounds_continue_if_no_voter_reaches_every_stripe():
-    """Known issue: rounds stop if no voter has links to a majority of every stripe, although all majorities are
+    """Regression: rounds stop if no voter has links to a majority of every stripe, although all majorities are
     connected.
 
     The five voters are fully connected, as are the three learners, and each voter keeps its link to one learner.
@@ -49,8 +49,8 @@ def test_rounds_continue_if_no_voter_reaches_every_stripe():
     )
     exit_status, output = cluster.submit_with_cli("s0", 0, timeout=PROGRESS_TIMEOUT_SECONDS)
     assert output.get("kind") != "bad_input", output
-    with expect_failure("N8"):
-        assert exit_status == 0, f"`site submit` exited with {exit_status}: {output}"
+    assert exit_status == 0, f"`site submit` exited with {exit_status}: {output}"
+    cluster.run_command("round", "close", "--timeout", f"{PROGRESS_TIMEOUT_SECONDS}s", check=True)
 
 
 @pytest.mark.parametrize("loses_record", [False, True], ids=["empty_disk", "lost_record"])

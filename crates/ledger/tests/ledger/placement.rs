@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use moefed_ledger::planner::Planner;
+use moefed_ledger::planner::{Planner, SubstitutionPlan};
 use moefed_ledger::{Ledger, Operation, Outcome};
 use moefed_protocol::admin::AdminAction;
 use moefed_protocol::{ErrorCode, FeatureLevel, NodeId, StripePlacement};
@@ -363,4 +363,81 @@ fn waiting_drain_keeps_its_zone_during_restarts_and_blocks_no_other_drain() {
         let outgoing_nodes = plan.changes.iter().map(|(_, replica_move)| replica_move.unwrap().outgoing);
         assert_eq!(count_by_node(outgoing_nodes), expected_counts, "down_node is {down_node:?}");
     }
+}
+
+fn plan_substitutions(harness: &Harness, down_nodes: &[u32]) -> SubstitutionPlan {
+    let nodes = harness.ledger.iterate_nodes().map(|record| record.spec.id);
+    let (down_nodes, up_nodes): (BTreeSet<_>, _) = nodes.partition(|node| down_nodes.contains(&node.0));
+    let capacities = up_nodes.iter().map(|node| (*node, Default::default())).collect();
+    Planner::new(&harness.ledger, capacities).unwrap().plan_substitutions(&down_nodes)
+}
+
+fn substitute_nodes(harness: &mut Harness, down_nodes: &[u32]) {
+    let plan = plan_substitutions(harness, down_nodes);
+    assert_eq!(harness.apply(Operation::ApplySubstitutionPlan(plan)), Ok(Outcome::Applied));
+}
+
+#[test]
+fn only_a_stripe_with_one_live_replica_gets_a_substitute_and_that_is_in_another_zone_if_possible() {
+    for down_mask in 0..64 {
+        let mut harness = create_harness(6, 3);
+        let (down_nodes, up_nodes): (Vec<_>, Vec<_>) = (0..6).partition(|node| down_mask >> node & 1 == 1);
+        substitute_nodes(&mut harness, &down_nodes);
+        let get_zone = |node: u32| &harness.ledger.get_node(NodeId(node)).unwrap().zone;
+        for stripe in &harness.ledger.get_placement().stripes {
+            let survivors = Vec::from_iter(stripe.replicas.iter().filter(|node| up_nodes.contains(&node.0)));
+            let expected_count = usize::from(survivors.len() == 1 && up_nodes.len() > 1);
+            assert_eq!(stripe.substitutes.len(), expected_count, "{stripe:?} without {down_nodes:?}");
+            for substitute in &stripe.substitutes {
+                let is_in_other_zone = |node: &u32| get_zone(*node) != get_zone(survivors[0].0);
+                assert!(up_nodes.contains(&substitute.0));
+                assert_eq!(is_in_other_zone(&substitute.0), up_nodes.iter().any(is_in_other_zone));
+            }
+        }
+        assert_eq!(plan_substitutions(&harness, &down_nodes).changes, []);
+    }
+}
+
+#[test]
+fn node_without_disk_space_is_no_substitute() {
+    let mut harness = create_harness(6, 3);
+    // One version of its own stripes, and the space for the next.
+    let loads = count_loads(&harness.ledger.get_placement().stripes);
+    for node in [3, 4] {
+        harness.declare_storage([node], 2 * loads[&node] as u64);
+    }
+    let list_substitutes = |harness: &Harness| {
+        Vec::from_iter(plan_substitutions(harness, &[0, 1]).changes.into_iter().flat_map(|(it, _)| it.substitutes))
+    };
+    assert_eq!(list_substitutes(&harness), [NodeId(5)]);
+    harness.declare_storage([5], 2 * loads[&5] as u64);
+    assert_eq!(list_substitutes(&harness), []);
+}
+
+#[test]
+fn substitution_invalidates_earlier_reports_and_plans() {
+    let mut harness = create_harness(6, 3);
+    set_failed(&mut harness, &[0], true);
+    harness.apply(Operation::ApplyMovePlan(harness.plan_moves(&[0]))).unwrap();
+    let stripes = harness.ledger.get_placement().iterate_stripes();
+    let reports = Vec::from_iter(stripes.map(|(index, stripe)| (index, stripe.epoch)));
+    let outdated_plan = plan_substitutions(&harness, &[0, 2]);
+    substitute_nodes(&mut harness, &[0, 1]);
+    let placement = harness.ledger.get_placement().clone();
+    assert!(placement.stripes.iter().any(|stripe| stripe.replica_move.is_some() && !stripe.substitutes.is_empty()));
+    harness.apply(Operation::CompleteMoves(reports)).unwrap();
+    assert_eq!(harness.apply(Operation::ApplySubstitutionPlan(outdated_plan)), Ok(Outcome::PlacementChanged));
+    assert_eq!(*harness.ledger.get_placement(), placement);
+}
+
+#[test]
+fn drain_of_the_last_live_replica_yields_to_its_substitute() {
+    let mut harness = create_harness(6, 3);
+    harness.execute(AdminAction::DrainNode { name: "node-2".into() }).unwrap();
+    harness.apply(Operation::ApplyMovePlan(harness.plan_moves(&[]))).unwrap();
+    substitute_nodes(&mut harness, &[0, 1]);
+    for stripe in harness.ledger.get_placement().stripes.iter().filter(|stripe| stripe.is_held_by(NodeId(2))) {
+        assert_eq!((&stripe.substitutes[..], stripe.replica_move), (&[NodeId(5)][..], None));
+    }
+    assert_eq!(harness.plan_moves(&[0, 1]).changes, []);
 }
