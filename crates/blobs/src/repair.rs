@@ -34,7 +34,6 @@ const MAX_CRITICAL_BATCH_BYTES: u64 = 256 << 20;
 const REPAIR_CONCURRENCY: usize = 16;
 /// With chunks of 60 KB and a round trip of 70 ms, this many requests carry 220 MB/s.
 const CRITICAL_CONCURRENCY: usize = 256;
-const MAX_IN_FLIGHT_BYTES: u32 = 32 << 20;
 /// An old blob is lost once every holder has lacked it this long. A transient read error should end sooner.
 const LOSS_DELAY: Duration = Duration::from_secs(5);
 const MAX_REPORTED_LOST_CHUNKS: usize = 100;
@@ -261,13 +260,11 @@ impl Repairer {
 
     /// Returns the bytes repaired.
     async fn repair_batch(&self, batch: Vec<MissingBlob>, concurrency: usize, source: &impl WeightsSource) -> u64 {
-        let window = &Semaphore::new(MAX_IN_FLIGHT_BYTES as usize);
         let recomputation_slots = &Semaphore::new(REPAIR_CONCURRENCY);
         let repair = |missing: MissingBlob| async move {
-            let _permit = window.acquire_many(missing.length.min(MAX_IN_FLIGHT_BYTES.into()) as u32).await;
             let priority =
                 if self.has_space_for(&missing) { missing.get_write_priority() } else { WritePriority::Repair };
-            let mut result = self.replica.copy_sized_blob(missing.blob, missing.length as usize, priority).await;
+            let mut result = self.replica.queue_copy(missing.blob, missing.length as usize, priority).await;
             if matches!(result, Err(CopyError::Fetch(_))) && missing.blob.submission.is_none() {
                 // Each recomputation has a temporary sum.
                 let _slot = recomputation_slots.acquire().await;

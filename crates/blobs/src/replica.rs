@@ -10,6 +10,7 @@ use futures::future::join_all;
 use moefed_protocol::{ApiError, ErrorCode, Hash, StripeIndex, SubmissionId};
 use moefed_store::{BlobKey, Store, StoreError, WritePriority};
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 use crate::blob_id::BlobId;
 use crate::cache::Cache;
@@ -17,6 +18,9 @@ use crate::fetch_locks::FetchLocks;
 use crate::memory::WorkLimit;
 use crate::peers::{Peers, READ_BLOB};
 use crate::weights::Weights;
+
+/// The bytes of queued copies that may be in flight: 450 MB/s at a round trip of 70 ms.
+const COPY_WINDOW_BYTES: usize = 32 << 20;
 
 #[derive(Debug)]
 pub enum CopyError {
@@ -34,6 +38,9 @@ pub struct Replica {
     pub encoding_limit: WorkLimit,
     fetching_limit: WorkLimit,
     fetch_locks: FetchLocks,
+    copy_window: Semaphore,
+    /// The queued copies that have completed, of blobs that a round needs.
+    pub urgent_copy_count: AtomicU64,
     pub received_chunk_bytes: AtomicU64,
     pub repaired_count: AtomicU64,
     restored_chunks: Mutex<Vec<(SubmissionId, StripeIndex)>>,
@@ -49,6 +56,8 @@ impl Replica {
             encoding_limit: WorkLimit::default(),
             fetching_limit: WorkLimit::default(),
             fetch_locks: FetchLocks::default(),
+            copy_window: Semaphore::new(COPY_WINDOW_BYTES),
+            urgent_copy_count: AtomicU64::new(0),
             received_chunk_bytes: AtomicU64::new(0),
             repaired_count: AtomicU64::new(0),
             restored_chunks: Mutex::default(),
@@ -156,24 +165,28 @@ impl Replica {
 
     /// Does nothing if the store has `blob`.
     pub async fn copy_from_peer(&self, blob: BlobId, priority: WritePriority) -> Result<(), CopyError> {
-        self.copy_sized_blob(blob, self.peers.catalog.get_stripe_bytes(blob.stripe), priority).await
+        let copy = self.copy_blob(blob, self.peers.catalog.get_stripe_bytes(blob.stripe), priority);
+        self.fetch_locks.run_exclusively(blob.get_key(), copy).await
     }
 
-    pub(crate) async fn copy_sized_blob(
-        &self,
-        blob: BlobId,
-        max_length: usize,
-        priority: WritePriority,
-    ) -> Result<(), CopyError> {
+    /// Like [`Self::copy_from_peer`], for one of any number of copies. They take turns in [`COPY_WINDOW_BYTES`].
+    pub async fn queue_copy(&self, blob: BlobId, max_length: usize, priority: WritePriority) -> Result<(), CopyError> {
         let copy = async {
-            if !self.contains_blob(blob) {
-                let _reservation = self.cache.reserve_bytes(max_length);
-                let (blob, data) = self.fetch_blob(blob).await.map_err(CopyError::Fetch)?;
-                self.restore_blob(blob, data, priority).await.map_err(CopyError::Store)?;
-            }
+            let _permit = self.copy_window.acquire_many(max_length.min(COPY_WINDOW_BYTES) as u32).await;
+            self.copy_blob(blob, max_length, priority).await?;
+            self.urgent_copy_count.fetch_add(u64::from(priority != WritePriority::Repair), Ordering::Relaxed);
             Ok(())
         };
         self.fetch_locks.run_exclusively(blob.get_key(), copy).await
+    }
+
+    async fn copy_blob(&self, blob: BlobId, max_length: usize, priority: WritePriority) -> Result<(), CopyError> {
+        if !self.contains_blob(blob) {
+            let _reservation = self.cache.reserve_bytes(max_length);
+            let (blob, data) = self.fetch_blob(blob).await.map_err(CopyError::Fetch)?;
+            self.restore_blob(blob, data, priority).await.map_err(CopyError::Store)?;
+        }
+        Ok(())
     }
 
     pub async fn load_weights(&self, stripe: StripeIndex, hash: Hash) -> Result<Weights, ApiError> {

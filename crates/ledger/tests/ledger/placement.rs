@@ -384,7 +384,7 @@ fn only_a_stripe_with_one_live_replica_gets_a_substitute_and_that_is_in_another_
         let (down_nodes, up_nodes): (Vec<_>, Vec<_>) = (0..6).partition(|node| down_mask >> node & 1 == 1);
         substitute_nodes(&mut harness, &down_nodes);
         let get_zone = |node: u32| &harness.ledger.get_node(NodeId(node)).unwrap().zone;
-        for stripe in &harness.ledger.get_placement().stripes {
+        for stripe in harness.ledger.get_placement().stripes.iter() {
             let survivors = Vec::from_iter(stripe.replicas.iter().filter(|node| up_nodes.contains(&node.0)));
             let expected_count = usize::from(survivors.len() == 1 && up_nodes.len() > 1);
             assert_eq!(stripe.substitutes.len(), expected_count, "{stripe:?} without {down_nodes:?}");

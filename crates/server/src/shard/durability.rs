@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
@@ -14,7 +15,7 @@ use moefed_ledger::Ledger;
 use moefed_ledger::plan::plan_submission;
 use moefed_merge::combine_magnitudes;
 use moefed_platform::Lane;
-use moefed_platform::process::get_core_count;
+use moefed_platform::process::{get_core_count, spawn};
 use moefed_protocol::plan::SubmissionPlan;
 use moefed_protocol::{ApiError, FeatureLevel, Magnitude, NodeId, StripeIndex, StripePlacement, SubmissionId};
 use moefed_rpc::Method;
@@ -59,6 +60,9 @@ pub(super) struct ChunkReport {
     /// The chunks that the replica holds durably.
     pub stripes: BTreeSet<StripeIndex>,
     magnitudes: ChunkMagnitudes,
+    /// The requested chunks that wait behind other copies to this substitute. An upload would wait for the same link.
+    #[serde(default)]
+    queued_stripes: BTreeSet<StripeIndex>,
 }
 
 pub struct DurabilityChecker {
@@ -109,7 +113,7 @@ impl DurabilityChecker {
         early_deadline: Option<Instant>,
     ) -> Result<DurabilityReport, ApiError> {
         let (plan, placement_epoch, placements) = self.read_placements(submission)?;
-        let magnitudes = &Mutex::new(ChunkMagnitudes::new());
+        let (magnitudes, queued_stripes) = (&Mutex::new(ChunkMagnitudes::new()), &Mutex::new(BTreeSet::new()));
         let confirm = |stripes_to_measure: BTreeSet<StripeIndex>| {
             list_missing_stripes(&self.replica.peers, &placements, early_deadline, move |node, stripes_to_fetch| {
                 let stripes_to_measure = stripes_to_measure.clone();
@@ -117,11 +121,18 @@ impl DurabilityChecker {
                     let request = ConfirmRequest { submission, placement_epoch, stripes_to_fetch, stripes_to_measure };
                     let report = self.request_report(node, request).await?;
                     magnitudes.lock().extend(report.magnitudes);
+                    queued_stripes.lock().extend(report.queued_stripes);
                     Ok(report.stripes)
                 }
             })
         };
-        let missing_stripes = self.ledger.run_until_released(submission, confirm(BTreeSet::new())).await?;
+        let stripes = self.ledger.run_until_released(submission, confirm(BTreeSet::new())).await?;
+        let (awaited_stripes, missing_stripes): (Vec<_>, Vec<_>) =
+            stripes.into_iter().partition(|stripe| queued_stripes.lock().contains(stripe));
+        if missing_stripes.is_empty() && !awaited_stripes.is_empty() {
+            let message = format!("substitutes are still fetching {} chunks", awaited_stripes.len());
+            return Err(ApiError::unavailable(message).with_retry_after_ms(0));
+        }
         if plan.feature_level < FeatureLevel::V2 || !missing_stripes.is_empty() {
             return Ok(DurabilityReport { placement_epoch, missing_stripes, magnitude: None });
         }
@@ -159,14 +170,32 @@ impl DurabilityChecker {
         let select_blobs = |stripes: &BTreeSet<StripeIndex>| {
             stream::iter(Vec::from_iter(blobs.iter().copied().filter(|blob| stripes.contains(&blob.stripe))))
         };
-        let fetch = |blob| self.replica.copy_from_peer(blob, WritePriority::Upload);
+        let (replica, mut queued_stripes) = (&self.replica, request.stripes_to_fetch.clone());
+        self.ledger.read(|ledger| {
+            let placement = ledger.get_placement();
+            queued_stripes.retain(|stripe| placement.get_stripe(*stripe).substitutes.contains(&replica.peers.node_id));
+        });
+        let (queued_stripes, copy_count) =
+            (&Mutex::new(queued_stripes), replica.urgent_copy_count.load(Ordering::Relaxed));
+        let fetch = |blob: BlobId| async move {
+            let chunk = plan.manifest.find_chunk(blob.stripe).filter(|_| queued_stripes.lock().contains(&blob.stripe));
+            let result = match chunk {
+                // A substitute lacks the chunks of every pending submission, so the copy may outlast this request.
+                Some(chunk) => {
+                    let (replica, max_length) = (replica.clone(), chunk.max_length as usize);
+                    let copy = spawn(async move { replica.queue_copy(blob, max_length, WritePriority::Upload).await });
+                    copy.await.unwrap_or(Ok(()))
+                }
+                None => replica.copy_from_peer(blob, WritePriority::Upload).await,
+            };
+            queued_stripes.lock().remove(&blob.stripe);
+            if let Err(error) = result {
+                tracing::debug!(?error, "the site has to upload a chunk again");
+            }
+        };
         let fetches = async {
             let mut results = select_blobs(&request.stripes_to_fetch).map(fetch).buffer_unordered(FETCH_CONCURRENCY);
-            while let Ok(Some(result)) = timeout(FETCH_STALL_TIMEOUT, results.next()).await {
-                if let Err(error) = result {
-                    tracing::debug!(?error, "the site has to upload a chunk again");
-                }
-            }
+            while let Ok(Some(())) = timeout(FETCH_STALL_TIMEOUT, results.next()).await {}
         };
         let measure = |blob: BlobId| async move {
             if let Err(error) = self.intake.measure_chunk(plan, blob.stripe).await {
@@ -178,6 +207,8 @@ impl DurabilityChecker {
         let _ = timeout_at(deadline, fetches).await;
         let _ = timeout_at(deadline, measurements).await;
         let stripes = blobs.iter().filter(|blob| self.replica.contains_blob(**blob)).map(|blob| blob.stripe);
-        Ok(ChunkReport { stripes: stripes.collect(), magnitudes: self.intake.list_magnitudes(plan.id) })
+        let has_progressed = replica.urgent_copy_count.load(Ordering::Relaxed) > copy_count;
+        let queued_stripes = if has_progressed { queued_stripes.lock().clone() } else { BTreeSet::new() };
+        Ok(ChunkReport { stripes: stripes.collect(), magnitudes: self.intake.list_magnitudes(plan.id), queued_stripes })
     }
 }

@@ -511,7 +511,7 @@ fn restarted_node_is_ready_before_it_has_verified_its_history() {
         cluster.start_node(index).await;
         cluster.get_node(index).process.set_max_blocking_delay(Duration::from_millis(200));
         let started_at = tokio::time::Instant::now();
-        let status = cluster.wait_until_ready().await;
+        let status = cluster.wait_for_status("the node", |status| status.nodes[index as usize].ready).await;
         assert!(status.problems.concat().contains("is verifying its store"), "{:?}", status.problems);
         let ready_duration = started_at.elapsed();
         cluster.wait_for_status("the verification", |status| status.problems.is_empty()).await;

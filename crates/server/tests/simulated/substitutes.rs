@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use moefed_protocol::admin::AdminAction;
 use moefed_protocol::api::{SubmissionState, WeightsFormat};
 use moefed_protocol::status::{ClusterStatus, StripeStatus};
@@ -164,5 +165,29 @@ fn failure_during_a_replacement_waits_for_no_history() {
         let status = cluster.admin.get_status().await.unwrap();
         assert_eq!(status.experts[0].stripes[0].substitutes, ["node-2"], "expected the incoming node");
         assert!(status.problems.concat().contains("stripes are moving"));
+    });
+}
+
+#[test]
+fn commit_waits_for_a_substitute_on_a_slow_link_instead_of_asking_for_the_chunks_again() {
+    run_with_cluster(ClusterOptions { parameter_count: 8 << 10, ..create_options() }, async |cluster| {
+        let node = cluster.get_node(3);
+        let submissions = Vec::from_iter((0..6).map(|index| RawSubmission::new(&cluster, index, 0, &[0, 2, 4, 6])));
+        for submission in &submissions {
+            submission.begin(&node).await.unwrap();
+            submission.upload_chunks(&node).await.unwrap();
+        }
+        sleep(SECOND).await;
+        // The survivor needs about 6 s for the weights and the chunks.
+        cluster.network.limit_link(&format_host(3), 150e3);
+        [4, 5].into_iter().for_each(|index| cluster.crash_node(index));
+        cluster.wait_for_problem("have substitutes").await;
+        let commit = async |submission: &RawSubmission| loop {
+            if let Ok(state) = submission.commit(&cluster.get_node(0)).await {
+                return unwrap_receipt(state);
+            }
+        };
+        let receipts = timeout(8 * SECOND, join_all(submissions.iter().map(commit))).await.unwrap();
+        cluster.close_and_verify_round(&receipts).await;
     });
 }
