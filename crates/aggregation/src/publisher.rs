@@ -217,7 +217,7 @@ impl Publisher {
         let load_weights =
             |version| async move { self.replica.load_weights(stripe, plan.find_weights_hash(stripe, version)?).await };
         let previous = load_weights(plan.get_previous_version()).await?;
-        let submissions = target.values().map(|chunk| (chunk.manifest.base_version, chunk.get_weights(&policy)));
+        let submissions = target.iter().map(|chunk| (chunk.manifest.base_version, chunk.get_weights(&policy)));
         let (submissions_by_base, mut bases) =
             (group_by_base(layout.get_stripe(stripe), feature_level, submissions), Vec::new());
         for (version, submissions) in submissions_by_base {

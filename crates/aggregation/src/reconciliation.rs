@@ -58,7 +58,7 @@ impl Reconciler {
             }
             None => {
                 let sum = self.sums.find_sum(stripe)?;
-                let chunk = sum.lock().aggregator.get_chunks().get(&submission)?.clone();
+                let chunk = sum.lock().aggregator.get_chunks().find_chunk(&submission)?.clone();
                 Some((sum, SumChange::Subtract, chunk))
             }
         };
@@ -90,7 +90,7 @@ impl Reconciler {
         let surplus = RunningSum::create_temporary(plan, stripe);
         let changes = sum.lock().aggregator.plan_changes(target).into_iter();
         let subtractions = changes.filter(|(change, _)| *change == SumChange::Subtract);
-        let chunks: ChunkSet = subtractions.map(|(_, chunk)| (chunk.submission, chunk)).collect();
+        let chunks: ChunkSet = subtractions.map(|(_, chunk)| chunk).collect();
         if self.reconcile_sum(plan, &surplus, &chunks).await.is_err() {
             // The round does not need these chunks, so the loss of one must not block it.
             sum.lock().aggregator.clear_chunks();

@@ -205,7 +205,8 @@ impl RunningSums {
 
     /// Returns whether a released chunk is in no sum, and otherwise schedules its subtraction.
     pub fn release_chunk(&self, submission: SubmissionId, stripe: StripeIndex) -> bool {
-        let sum = self.find_sum(stripe).filter(|sum| sum.lock().aggregator.get_chunks().contains_key(&submission));
+        let sum =
+            self.find_sum(stripe).filter(|sum| sum.lock().aggregator.get_chunks().contains_submission(&submission));
         sum.inspect(|_| self.request_catch_up([(submission, stripe)])).is_none()
     }
 
@@ -213,7 +214,7 @@ impl RunningSums {
     pub fn discard_sum_with_chunk(&self, submission: SubmissionId, stripe: StripeIndex) {
         let Some(sum) = self.find_sum(stripe) else { return };
         let aggregator = &mut sum.lock().aggregator;
-        if aggregator.get_chunks().contains_key(&submission) {
+        if aggregator.get_chunks().contains_submission(&submission) {
             aggregator.clear_chunks();
             self.request_full_catch_up();
         }

@@ -15,7 +15,7 @@ use crate::validation::{ChunkMagnitude, DeltaLimits, validate_chunk};
 
 /// Returns whether `chunks` has `chunk` with the same counts.
 fn contains_chunk(chunks: &ChunkSet, chunk: &Chunk) -> bool {
-    chunks.get(&chunk.submission).is_some_and(|member| member.other_token_count == chunk.other_token_count)
+    chunks.find_chunk(&chunk.submission).is_some_and(|member| member.other_token_count == chunk.other_token_count)
 }
 
 pub struct Aggregator {
@@ -29,7 +29,7 @@ pub struct Aggregator {
 
 impl Aggregator {
     pub fn new(layout: Arc<ModelLayout>, stripe: StripeIndex, policy: MergePolicy) -> Self {
-        Self { layout, stripe, policy, sum: None, chunks: ChunkSet::new() }
+        Self { layout, stripe, policy, sum: None, chunks: ChunkSet::default() }
     }
 
     /// Empties the sum and keeps its allocation.
@@ -39,7 +39,7 @@ impl Aggregator {
     }
 
     pub fn clear_chunks(&mut self) {
-        self.chunks.clear();
+        self.chunks = ChunkSet::default();
         self.sum.iter_mut().for_each(|sum| sum.reset(self.policy));
     }
 
@@ -67,7 +67,7 @@ impl Aggregator {
         deltas: Deltas,
         limits: DeltaLimits,
     ) -> Result<ChunkMagnitude, ApiError> {
-        match (change, self.chunks.get(&chunk.submission).cloned()) {
+        match (change, self.chunks.find_chunk(&chunk.submission).cloned()) {
             (SumChange::Add, None) => self.update_sum(change, chunk, deltas, limits),
             (SumChange::Subtract, Some(added_chunk)) => self.update_sum(change, &added_chunk, deltas, limits),
             (SumChange::Add, Some(added_chunk)) if !self.contains_chunk(chunk) => {
@@ -90,18 +90,18 @@ impl Aggregator {
         let result = sum.apply_change(change, &weights, deltas, limits);
         let magnitude = result.map_err(|error| error.into_api_error(&self.layout, self.stripe))?;
         match change {
-            SumChange::Add => self.chunks.insert(chunk.submission, chunk.clone()),
-            SumChange::Subtract => self.chunks.remove(&chunk.submission),
-        };
+            SumChange::Add => self.chunks.insert_chunk(chunk.clone()),
+            SumChange::Subtract => self.chunks.remove_chunks(|submission| *submission == chunk.submission),
+        }
         Ok(magnitude)
     }
 
     /// Subtracts the chunks of `subset`, a sum of the same stripe. Does nothing unless this sum contains them all.
     pub fn subtract_subset(&mut self, subset: &Self) {
-        let is_subset = self.policy == subset.policy && subset.chunks.values().all(|chunk| self.contains_chunk(chunk));
+        let is_subset = self.policy == subset.policy && subset.chunks.iter().all(|chunk| self.contains_chunk(chunk));
         if is_subset && let (Some(sum), Some(subset_sum)) = (&mut self.sum, &subset.sum) {
             sum.subtract_subset(subset_sum);
-            self.chunks.retain(|submission, _| !subset.chunks.contains_key(submission));
+            self.chunks.remove_chunks(|submission| subset.chunks.contains_submission(submission));
         }
     }
 
@@ -112,13 +112,13 @@ impl Aggregator {
 
     /// Returns the changes after which the sum contains `target`, starting from zero if that takes fewer.
     pub fn plan_changes(&mut self, target: &ChunkSet) -> Vec<(SumChange, Chunk)> {
-        let surplus_chunks = self.chunks.values().filter(|chunk| !target.contains_key(&chunk.submission));
+        let surplus_chunks = self.chunks.iter().filter(|chunk| !target.contains_submission(&chunk.submission));
         let mut changes: Vec<_> = surplus_chunks.map(|chunk| (SumChange::Subtract, chunk.clone())).collect();
         if 2 * changes.len() >= self.chunks.len() {
             changes.clear();
             self.clear_chunks();
         }
-        let missing_chunks = target.values().filter(|chunk| !contains_chunk(&self.chunks, chunk));
+        let missing_chunks = target.iter().filter(|chunk| !contains_chunk(&self.chunks, chunk));
         changes.extend(missing_chunks.map(|chunk| (SumChange::Add, chunk.clone())));
         changes
     }
@@ -126,7 +126,7 @@ impl Aggregator {
     /// Returns the stripe's next weights, or `None` unless the sum contains exactly `target`, which is not empty.
     pub fn compute_weights(&self, target: &ChunkSet, previous: &[f32], bases: &[BaseGroup]) -> Option<Vec<f32>> {
         let is_exact =
-            self.chunks.len() == target.len() && target.values().all(|chunk| contains_chunk(&self.chunks, chunk));
+            self.chunks.len() == target.len() && target.iter().all(|chunk| contains_chunk(&self.chunks, chunk));
         let sum = self.sum.as_ref().filter(|_| is_exact)?;
         let mut weights = sum.compute_weights(previous);
         sum.write_statistics(&mut weights, bases);

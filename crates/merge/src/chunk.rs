@@ -1,6 +1,7 @@
 //! A submission's chunk for one stripe, and the chunks that a round's plan assigns to each stripe.
 
 use std::collections::BTreeMap;
+use std::ops::Deref;
 use std::sync::Arc;
 
 use moefed_protocol::plan::RoundPlan;
@@ -19,8 +20,57 @@ pub struct Chunk {
     pub stripe: StripeIndex,
 }
 
-/// Chunks for one stripe.
-pub type ChunkSet = BTreeMap<SubmissionId, Chunk>;
+/// Chunks for one stripe, at most one of each submission. A node has a round's chunks in such sets twice at the close, and
+/// a sorted vector takes half the memory of a tree.
+#[derive(Default)]
+pub struct ChunkSet(Vec<Chunk>);
+
+impl ChunkSet {
+    fn search_submission(&self, submission: &SubmissionId) -> Result<usize, usize> {
+        self.0.binary_search_by(|chunk| chunk.submission.cmp(submission))
+    }
+
+    pub fn find_chunk(&self, submission: &SubmissionId) -> Option<&Chunk> {
+        self.search_submission(submission).ok().map(|index| &self.0[index])
+    }
+
+    pub fn contains_submission(&self, submission: &SubmissionId) -> bool {
+        self.search_submission(submission).is_ok()
+    }
+
+    /// Replaces the chunk of the same submission.
+    pub(crate) fn insert_chunk(&mut self, chunk: Chunk) {
+        match self.search_submission(&chunk.submission) {
+            Ok(index) => self.0[index] = chunk,
+            Err(index) => {
+                if self.0.len() == self.0.capacity() {
+                    self.0.reserve_exact(self.0.len() / 4 + 1);
+                }
+                self.0.insert(index, chunk);
+            }
+        }
+    }
+
+    pub(crate) fn remove_chunks(&mut self, is_removed: impl Fn(&SubmissionId) -> bool) {
+        self.0.retain(|chunk| !is_removed(&chunk.submission));
+    }
+}
+
+impl Deref for ChunkSet {
+    type Target = [Chunk];
+
+    fn deref(&self) -> &[Chunk] {
+        &self.0
+    }
+}
+
+impl FromIterator<Chunk> for ChunkSet {
+    fn from_iter<I: IntoIterator<Item = Chunk>>(chunks: I) -> Self {
+        let mut set = Self::default();
+        chunks.into_iter().for_each(|chunk| set.insert_chunk(chunk));
+        set
+    }
+}
 
 impl Chunk {
     pub fn find(
@@ -79,7 +129,7 @@ pub fn group_chunks(plan: &RoundPlan, node: NodeId) -> BTreeMap<StripeIndex, Chu
         for stripe in manifest.iterate_stripes() {
             if plan.placement.get_stripe(stripe).is_held_by(node) {
                 let chunk = Chunk { submission, manifest: manifest.clone(), other_token_count, stripe };
-                chunks.entry(stripe).or_default().insert(submission, chunk);
+                chunks.entry(stripe).or_default().insert_chunk(chunk);
             }
         }
     }

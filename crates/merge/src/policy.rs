@@ -1,6 +1,7 @@
 //! The counts that weight each submission: the token cap, unused tensors, and the grouping by base version.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use moefed_protocol::layout::{Slice, Stripe};
 use moefed_protocol::round::RoundRecord;
@@ -9,7 +10,8 @@ use moefed_protocol::{ExpertIndex, FeatureLevel, GateWeighting, Group, MergePoli
 /// What determines a submission's weight in each parameter.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SubmissionWeights {
-    pub(crate) tokens: TokenCounts,
+    /// Shared, because an audit copies these weights for each chunk.
+    pub(crate) tokens: Arc<TokenCounts>,
     pub(crate) unused_tensors: TensorSet,
     total_count: u64,
 }
@@ -17,7 +19,7 @@ pub struct SubmissionWeights {
 impl SubmissionWeights {
     /// `tokens` holds all the submission's counts, after [`apply_token_cap`].
     pub fn new(tokens: TokenCounts, unused_tensors: TensorSet) -> Self {
-        Self { total_count: tokens.get_total(), tokens, unused_tensors }
+        Self { total_count: tokens.get_total(), tokens: tokens.into(), unused_tensors }
     }
 }
 
