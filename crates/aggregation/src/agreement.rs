@@ -24,11 +24,15 @@ struct HashReports {
     by_node: BTreeMap<NodeId, BTreeMap<StripeIndex, Hash>>,
 }
 
+/// Takes time in the counts and the stripes, not in the chunks.
+pub(crate) fn list_touched_stripes(plan: &RoundPlan) -> Vec<StripeIndex> {
+    let experts = BTreeSet::from_iter(plan.submissions.values().flat_map(|manifest| manifest.tokens.iterate_experts()));
+    if experts.is_empty() { Vec::new() } else { plan.layout.list_submission_stripes(experts) }
+}
+
 impl HashReports {
     fn new(plan: &RoundPlan) -> Self {
-        let experts: BTreeSet<_> =
-            plan.submissions.values().flat_map(|manifest| manifest.tokens.iterate_experts()).collect();
-        let stripes = plan.layout.list_submission_stripes(experts).into_iter();
+        let stripes = list_touched_stripes(plan).into_iter();
         Self {
             hashes: plan.versions[&plan.get_previous_version()].to_vec(),
             undecided: stripes.map(|stripe| (stripe, plan.placement.get_stripe(stripe).clone())).collect(),

@@ -53,7 +53,7 @@ impl ClosingWeights {
     pub(crate) fn begin_round(&mut self, plan: &RoundPlan) {
         if self.round != plan.round {
             *self = Self { round: plan.round, revision: self.revision + 1, ..Self::default() };
-            for stripe in plan.submissions.values().flat_map(|manifest| manifest.iterate_stripes()) {
+            for stripe in crate::agreement::list_touched_stripes(plan) {
                 self.hashes.entry(stripe).or_default();
             }
         }

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from system.harness import BINARY, Cluster
+from system.harness import BINARY, Cluster, wait_until
 
 
 @pytest.fixture
@@ -78,3 +78,31 @@ def test_site_alternates_between_releases_through_a_restore_and_a_next_study(upg
         publish_round(cluster, binary, 0.125 * round_count)
     receipts = cluster.request_json("site", "receipts", "--config", cluster.get_kit(0))["receipts"]
     assert [receipt["is_in_model"] for receipt in receipts] == [False] * 5 + [True] * 3
+
+
+@pytest.mark.parametrize("has_lost_lists", [False, True])
+def test_previous_site_restores_chunks_that_every_node_has_lost(upgraded_cluster, previous_binary, has_lost_lists):
+    """Its sync uploads them without a begin. If their hashes are lost too, it must repeat its submission."""
+    cluster = upgraded_cluster
+    assert cluster.sync_and_submit(0, binary=previous_binary).json["status"] == "accepted"
+    wait_until(lambda: all(list(node.data_directory.glob("chunk-lists/*")) for node in cluster.nodes))
+    cluster.stop_nodes()
+    for node in cluster.nodes:
+        for pattern in ["store/*.chunks"] + ["chunk-lists/*"] * has_lost_lists:
+            for path in node.data_directory.glob(pattern):
+                path.unlink()
+    cluster.start_nodes()
+
+    def count_lost_chunks():
+        return sum(len(node["shard"]["lost_chunks"]) for node in cluster.get_status()["nodes"] if node.get("shard"))
+
+    def restore_chunks():
+        if has_lost_lists:
+            cluster.sync_and_submit(0, binary=previous_binary)
+        else:
+            cluster.sync_site(0, binary=previous_binary)
+        return count_lost_chunks() == 0
+
+    wait_until(count_lost_chunks)
+    wait_until(restore_chunks)
+    assert all(np.all(tensor == 0.25) for tensor in cluster.export_model(cluster.close_round()).values())
