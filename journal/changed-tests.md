@@ -200,3 +200,11 @@ The reader made these changes itself, and no other model has read them.
 |---|---|
 | `promises`: `kill_gate_replicas` | An acknowledgement is a violation only if the gate has no substitute. `zones.py` adds an outage of all three replicas, and wipes the survivor after an acknowledgement on a substitute |
 | `promises`: every restart | Half of them remove the boot record, from a separate random stream. Otherwise they would rarely reach the poll. `resume_on_majority` always does |
+
+## Chunk lists outside the ledger
+
+| Test | Change |
+|---|---|
+| `ledger`: `published_manifest_moves_to_the_archive_...` | The archived record is a summary. With the chunks added, it must equal the manifest |
+| `ledger`: the harness; `server`: `replicas/cluster.rs` | A begin is the `RegisterSubmission` that a node proposes at that level. The random commands still include `BeginSubmission` |
+| `ledger`: `privacy.rs`, `random_commands.rs` | They build a `NoiseEstimator`. The expected values are unchanged |

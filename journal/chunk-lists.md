@@ -57,3 +57,72 @@ site must repeat its `submit`. Later sites begin again by themselves.
 | Lists only in memory | A site of 0.3.1 could not send a lost chunk after all nodes had restarted |
 | Lists in the store's chunk segments | They would be lost together with the chunks, and take 4 KiB each in the account |
 | One total for each replica set in the account | It is wrong after the first move |
+
+These were rejected by reasoning, and none was built. The first plan had lists in memory only. The client of 0.3.1 refuted it: for an
+acknowledged submission it looks up and uploads, and never begins.
+
+## Measurements
+
+One run each, with real processes on one machine whose load was 40 to 180 on 32 cores. 565a8f95 is a release build and this change a
+development build, so compare bytes, and times only by their growth. Stripes have 16 bytes, and the counts are real.
+
+**Begins alone.** 12 nodes; each site lists 1,000 of 6,144 experts of 12 stripes. Figures are for each chunk.
+
+| | 565a8f95, 100 sites | This change, 100 sites | 400 sites |
+|---|---|---|---|
+| Log | 58.8 B | 0.98 B | 0.98 B |
+| The leader sends | 650 B | 34 B | 26 B |
+| Each other node sends | 5 B | 13 B | 14 B |
+| Growth of the median node's memory | 175 B | 45 B | 25 B (121 MB) |
+| Largest peak of a node | 450 MB | 198 MB | 269 MB |
+| Median duration of a begin, on loopback | 0.14 s | 0.09 s | 0.10 s |
+
+The log still has 12 bytes for each expert of each site. A node's lists took 91 MB of disk at 400 sites. That is 4 in N of all entries.
+A begin waits for no list, so it has no further round trip. Its latency across regions was not measured.
+
+**The audit.** The nodes' CPU time for a chunk, at 300, 3,000 and 12,000 chunks a submission: 442, 830 and 1,938 µs before, and 367, 363
+and 417 µs now.
+
+**Stored chunks.** Three nodes each held 1.02 million chunks of one round, in 73,752 stripes. An idle node had 170 MB.
+
+| | After the uploads | Peak, at the close | After a restart |
+|---|---|---|---|
+| With the compact store index | 680 to 700 MB | 1,050 to 1,100 MB | 440 MB |
+| And a stripe's chunks in a sorted vector | 570 to 590 MB | 820 to 880 MB | 430 MB |
+
+The index's own gain was not measured. Its entry has 84 bytes instead of 224, before the trees' unused slots.
+
+With 400 sites on 12 nodes, a node holds 1.2 million chunks of each round, and two earlier rounds. That was not run: it takes 15 GB of disk
+a node. Scaled from the second row it is 1.0 GB at the close and up to 0.6 GB for the earlier rounds, and real chunks add 0.3 GB of
+buffers. This overstates the cost of the stripes, of which such a node has a quarter. **So the aim of 1.5 GB is not shown.** The
+largest remaining part is the index of the retained rounds, which could stay in the segments' footers until an audit needs it.
+
+**The simulation.** 100 new seeds passed in each of its eight modes. Its check of P1 now takes the hashes from the sites' requests.
+
+## What it costs
+
+- An upload to a node that does not hold the stripe takes one more round trip, as behind a load balancer. So does one to a replica that
+  was down at the begin, or that joined later.
+- Each node writes and fsyncs one small file for each submission, in the background.
+- The account can exceed the disk space. It is exact unless a submission's chunks have many different sizes.
+- `leader_whose_link_is_full_of_repeated_appends_is_replaced` failed with the first commit: none of its 30 trials completed. In four logged trials no
+  list was missing, and the copies of chunks timed out as in M2b. The test had passed only when a trial escaped M2b, which is now fixed.
+
+## Models with more than 2^18 stripes
+
+The store's keys always had 32 bits for the stripe. Only `MAX_STRIPE_COUNT` limited them, and the design for studies reserved the upper 14
+bits. The split is now **21 bits for the stripe and 11 for a study**, so every existing key is one of study 0 and no store is migrated. A
+chunk's key needs no study if the id includes it. More stripes than 2^21 would not fit the entry that publishes a version.
+
+A version of DeepSeek-V3 has 42 MB of hashes, so the limit on an entry rose to 128 MiB, and that on the creating request to 256 MiB.
+A layout with more than 2^18 stripes needs feature level 5.
+
+| 14,848 experts of 84 stripes on three nodes, each with all 1,247,256 | |
+|---|---|
+| Import | 440 s, with one election |
+| Three sites of 100 experts | Accepted; published 5.2 s after the close; the audit matched in 23 s |
+| A node's memory | 1.2 GB idle, and a peak of 2.0 GB |
+| Restart of a node | Ready after 11 s |
+
+A node was reported as down for 0.5 s at the publication. Every publication still carries all hashes, and the account regroups all stripes
+inside that entry. A site's sync, a backup and a restore were not run at this size.
