@@ -8,6 +8,7 @@ from functools import partial
 QUANTIZED = "--encoding quantized --weights-format quantized"
 FULL_SIZE = "--workload deadline-burst --expert-bytes 40000000 --rounds 2"
 PRIVATE = "--workload meridale --private --rounds 2"
+TWO_MEGABYTE_BURST = "--workload deadline-burst --expert-bytes 2000000"
 REGIONS = {"zone_count": 3, "settings": ()}
 REAL_LINKS = "--workload meridale --experts 16 --expert-bytes 40000000 --rounds 1 --unthrottled --no-training"
 
@@ -46,6 +47,26 @@ def add_hot_experts_and_warm_up(workload):
     for submission in workload["rounds"][0]["submissions"]:
         del submission["finish_before_close_seconds"]
         submission["train_seconds"] = 0
+
+
+def add_faults(workload, round_number, action, targets, duration_seconds):
+    """They fire after a quarter of the round's acknowledgements."""
+    trigger = {"after_acks": len(workload["sites"]) // 4, "duration_seconds": duration_seconds}
+    workload["rounds"][round_number - 1]["faults"] = [{"action": action, "target": it, **trigger} for it in targets]
+
+
+def add_private_double_loss(workload):
+    """The first nodes of two zones of five share a replica set."""
+    add_hot_experts_and_warm_up(workload)
+    add_faults(workload, 3, "pause", ["node:0", "node:5"], 86400)
+
+
+def add_regional_faults(workload):
+    """Rounds 4 and 5 lack two nodes of different zones. Round 7 loses a zone, and round 9 another node."""
+    period_seconds = workload["round_seconds"]
+    add_faults(workload, 4, "pause", ["node:0", "node:2"], 1.5 * period_seconds)
+    add_faults(workload, 7, "pause", ["node:4", "node:5"], 3.5 * period_seconds)
+    add_faults(workload, 9, "pause", ["node:1"], 1.5 * period_seconds)
 
 
 def add_node_loss(workload):
@@ -104,6 +125,15 @@ SCENARIOS = {
         FULL_SIZE, edit_workload=add_hot_experts_and_node_loss, loses_machine=True, records_repair=True
     ),
     "private-full-size": Scenario(f"{PRIVATE} --expert-bytes 40000000", "", add_hot_experts_and_warm_up, **REGIONS),
+    "private-double-loss": Scenario(
+        "--workload meridale --private --rounds 3 --expert-bytes 40000000",
+        "",
+        add_private_double_loss,
+        loses_machine=True,
+        **REGIONS,
+    ),
+    "regions": Scenario(f"{TWO_MEGABYTE_BURST} --rounds 4", **REGIONS),
+    "regional-faults": Scenario(f"{TWO_MEGABYTE_BURST} --rounds 10", edit_workload=add_regional_faults, **REGIONS),
     "private-rehearsal": Scenario(
         f"{PRIVATE} --sites 8 --experts 16 --round-duration 8s", "", add_hot_experts_and_warm_up, **REGIONS
     ),
