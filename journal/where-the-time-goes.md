@@ -60,3 +60,9 @@ sites uploaded 45 GB and downloaded 450 GB.
 
 **What follows.** The links are busy, so send less: 450 GB of downloads, of which a site needs a tenth at once, and 3.6 bits up.
 Then keep the uplink full while replies are slow, and shorten the reserve. The nodes' processors are not the limit.
+
+## The second question for separate machines
+
+Where does the time go after the smaller encodings, the background download and the shorter reserve, and what do two lost nodes cost at
+the full size? A site's cache is now encoded, so three sites share a machine, and 15 nodes hold the chunks. Beside it, six nodes answer
+whether distance and double failures cost on real links what they cost on one machine.
