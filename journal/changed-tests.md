@@ -172,7 +172,7 @@ See [private-round.md](private-round.md). A kill before that time now discards t
 |---|---|---|
 | `client`: `site_abandons_its_request_to_a_silent_node` | Expects the answer within 0.5 s of a 1.5 s pause, instead of a retry with the cause "is down" at any time | A small request is repeated once its node's probe is overdue, before the node counts as down |
 | `https-server`: `stalled_bulk_connection_fails_without_a_timeout_of_another_connection`, expected to fail | Replaced by `reported_stall_replaces_a_connection_only_if_that_has_been_silent` and the system test `test_upload_leaves_a_stalled_tunnel` | The client reports a stall, because only it knows the link's rate (W11b) |
-| `server`: `submissions_complete_in_a_severe_congestion_of_all_links` | No longer expected to fail, and runs 2 of its 30 trials. All 30 passed once, in 9 minutes | The send window follows the link's rate (M2b) |
+| `server`: `submissions_complete_in_a_severe_congestion_of_all_links` | No longer expected to fail, and runs 2 of its 30 trials. An ignored test has all 30, which passed in 9 minutes | The send window follows the link's rate (M2b) |
 
 ## Second reading of the changes from 6c194703 on
 

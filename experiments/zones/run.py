@@ -17,11 +17,12 @@ SCENARIOS = {
     "healthy": [None] * 6,
     "failover": [None, None, *SINGLE_FAULTS * 2, None],
     "isolate": [None, None, *[("isolate", target, 4) for target in ("control_leader", "follower")] * 2, None],
+    "terminate": [None, None, *[("terminate", target, 4) for target in ("control_leader", "follower")] * 2, None],
     "stays-killed": [None, None, ("kill", "follower", 4 * ROUND_SECONDS), None, None, None],
     "stays-paused": [None, None, ("pause", "follower", 4 * ROUND_SECONDS), None, None, None],
     "zone-paused": [None, None, ("pause", "zone:1", 4 * ROUND_SECONDS), None, None, None],
 }
-# Five of the six nodes vote, so this one never leads.
+# Five of the six nodes vote, and this one does not at first.
 FOLLOWER = "node:5"
 
 

@@ -34,7 +34,7 @@ pub struct TransferProgress {
 
 impl TransferProgress {
     /// Tells the transport that the caller has waited too long. If the request's connection has received nothing
-    /// meanwhile, it gets no further request until it does. Those in flight continue.
+    /// meanwhile, or for a second, it gets no further request until it does. Those in flight continue.
     pub fn report_stall(&self) {
         if let Some((liveness, sent_at)) = self.connection.get() {
             liveness.mark_stalled(*sent_at);

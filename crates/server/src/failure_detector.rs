@@ -11,12 +11,14 @@ pub(crate) const DOWN_TICK_COUNT: u32 = 4;
 #[derive(Default)]
 pub(crate) struct FailureDetector {
     pub silent_tick_count: u32,
+    /// The node has refused a connection since its last answer, so it keeps no request waiting.
+    pub is_refusing: bool,
 }
 
 impl FailureDetector {
     /// Continues from a view's verdict.
     pub fn new(is_down: bool) -> Self {
-        Self { silent_tick_count: if is_down { DOWN_TICK_COUNT } else { 0 } }
+        Self { silent_tick_count: if is_down { DOWN_TICK_COUNT } else { 0 }, is_refusing: false }
     }
 
     pub fn is_down(&self) -> bool {
@@ -34,11 +36,12 @@ impl FailureDetector {
     }
 
     pub fn record_answer(&mut self) {
-        self.silent_tick_count = 0;
+        *self = Self::default();
     }
 
     /// No process listens at the node's address, so waiting for more silence would only delay the failover.
     pub fn record_refused_connection(&mut self) {
         self.silent_tick_count = self.silent_tick_count.max(DOWN_TICK_COUNT);
+        self.is_refusing = true;
     }
 }

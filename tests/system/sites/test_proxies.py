@@ -102,11 +102,13 @@ class UploadStallingProxy(ForwardProxy):
         writer.close()
 
 
-@pytest.mark.parametrize("node_count", [1, 3])
-def test_upload_leaves_a_stalled_tunnel(node_count):
+@pytest.mark.parametrize("has_one_address", [False, True])
+def test_upload_leaves_a_stalled_tunnel(has_one_address):
     """Regression: a proxy stalls only an upload's connection, and the upload waits for its ping timeout of 255 s."""
-    cluster = Cluster(create_random_tensors(0, shape=(512, 512)), site_count=2, node_count=node_count)
+    cluster = Cluster(create_random_tensors(0, shape=(512, 512)), site_count=2)
     proxy = UploadStallingProxy()
+    if has_one_address:
+        cluster.set_kit_address(0, cluster.nodes[0].api_port)
     os.environ.update(proxy.environment)
     tokens = dict.fromkeys(range(4), 100)
     with moefed.Site(cluster.get_kit(0)) as site:

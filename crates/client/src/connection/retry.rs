@@ -256,7 +256,13 @@ impl RequestDriver<'_> {
         std::future::poll_fn(|context| {
             for index in 0..self.attempts.len() {
                 if let Poll::Ready(result) = self.attempts[index].response.poll_unpin(context) {
-                    self.attempts.remove(index);
+                    let duration = self.attempts.remove(index).started_at.elapsed();
+                    if let (Ok(response), 1.., Some(_)) = (&result, self.hedge_count, self.request.get_direction())
+                        && response.status().is_success()
+                    {
+                        let byte_count = self.request.body.len().max(response.body().len());
+                        self.link.lock().record_repeated_attempt(byte_count, duration);
+                    }
                     return Poll::Ready(result);
                 }
             }

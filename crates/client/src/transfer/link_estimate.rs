@@ -19,6 +19,7 @@ const INITIAL_DOWNLINK_BYTES_PER_SECOND: f64 = 6e6;
 const SLOWEST_BYTES_PER_SECOND: f64 = 25e3;
 /// A sample can exceed the link's rate, so the link counts as busy for this many times as long as the samples explain.
 const BUSY_TIME_FACTOR: f64 = 1.5;
+const MIN_LIFETIME: Duration = Duration::from_millis(1);
 /// After a refusal the window grows by the delivered bytes divided by this, so it doubles in about 11 windows.
 const WINDOW_GROWTH_DIVISOR: u64 = 16;
 
@@ -129,6 +130,12 @@ impl LinkEstimate {
         self.add_busy_time(self.in_flight_bytes, now);
     }
 
+    /// Samples the rate by an attempt that followed a stalled one. The transfer's own lifetime includes the stall, and that
+    /// low rate would explain the silence of every other stalled attempt.
+    pub fn record_repeated_attempt(&mut self, byte_count: usize, duration: Duration) {
+        self.current_peak = self.current_peak.max(byte_count as f64 / duration.max(MIN_LIFETIME).as_secs_f64());
+    }
+
     /// Limits the window to half the bytes in flight, because a node refused a transfer, which has to be sent again.
     pub fn record_refusal(&mut self) {
         self.max_window_bytes = self.max_window_bytes.min(self.in_flight_bytes / 2);
@@ -154,7 +161,7 @@ impl LinkEstimate {
         self.max_window_bytes = self.max_window_bytes.saturating_add(byte_count / WINDOW_GROWTH_DIVISOR);
         self.delivered_bytes += byte_count;
         self.delivered_at = Some(now);
-        let lifetime = (now - start.time).max(Duration::from_millis(1));
+        let lifetime = (now - start.time).max(MIN_LIFETIME);
         self.max_lifetime = self.max_lifetime.max(lifetime);
         let sample = (self.delivered_bytes - start.delivered_bytes) as f64 / lifetime.as_secs_f64();
         self.current_peak = self.current_peak.max(sample);

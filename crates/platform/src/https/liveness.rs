@@ -18,6 +18,7 @@ use tokio::time::{Instant, Interval, interval};
 use super::socket::ByteStream;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const MIN_STALL_DURATION: Duration = Duration::from_secs(1);
 
 /// The time of the latest ping timeout among a transport's unbuffered connections.
 pub(super) type LastPingTimeout = Arc<Mutex<Option<Instant>>>;
@@ -35,9 +36,11 @@ impl Liveness {
         Self { received_at: Arc::new(Mutex::new(Instant::now())), is_stalled: Arc::default(), ping_interval }
     }
 
-    /// Has no effect if anything has been received since `sent_at`.
+    /// Has no effect if anything has been received both since `sent_at` and within `MIN_STALL_DURATION`.
     pub fn mark_stalled(&self, sent_at: Instant) {
-        self.is_stalled.fetch_or(*self.received_at.lock() <= sent_at, Ordering::Relaxed);
+        let received_at = *self.received_at.lock();
+        self.is_stalled
+            .fetch_or(received_at <= sent_at || received_at.elapsed() >= MIN_STALL_DURATION, Ordering::Relaxed);
     }
 
     pub fn is_stalled(&self) -> bool {

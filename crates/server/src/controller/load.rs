@@ -50,6 +50,7 @@ impl Controller {
         let mut nodes =
             Vec::from_iter(health_by_node.iter().filter(|(_, it)| it.requires_failover()).map(|(id, _)| *id));
         let is_believed = is_down_report_credible(view.down_nodes.len(), health_by_node.len());
+        let has_silent_node = health_by_node.values().any(|it| it.detector.is_down() && !it.detector.is_refusing);
         drop(health_by_node);
         nodes.retain(|node| self.may_receive_requests(*node));
         let is_removal_recent = self.node_removed_at.lock().is_some_and(|it| it.elapsed() < REMOVAL_FAILOVER_DURATION);
@@ -58,7 +59,10 @@ impl Controller {
         } else if nodes.is_empty() {
             NodeFailures::None
         } else {
-            NodeFailures::Announced(BuildHasherDefault::<DefaultHasher>::new().hash_one(nodes))
+            NodeFailures::Announced {
+                set_id: BuildHasherDefault::<DefaultHasher>::new().hash_one(nodes),
+                has_silent_node,
+            }
         }
     }
 

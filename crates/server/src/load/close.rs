@@ -61,9 +61,7 @@ impl OverdueRound {
 
     /// Returns whether a begin that was sent in time may not have reached any node yet.
     fn should_wait_for_begin(&self) -> bool {
-        let Self { clock, overdue } = *self;
-        clock.is_running()
-            || (clock.has_down_node && clock.failure_age < ANNOUNCEMENT_DURATION && overdue < FAILOVER_DURATION)
+        self.clock.is_running() || (self.clock.may_hold_requests() && self.overdue < FAILOVER_DURATION)
     }
 }
 
@@ -125,8 +123,12 @@ mod tests {
 
     const SECOND: Duration = Duration::from_secs(1);
 
+    fn announce_silent_nodes(set_id: u64) -> NodeFailures {
+        NodeFailures::Announced { set_id, has_silent_node: true }
+    }
+
     fn create_failures(has_down_node: bool) -> NodeFailures {
-        if has_down_node { NodeFailures::Announced(1) } else { NodeFailures::None }
+        if has_down_node { announce_silent_nodes(1) } else { NodeFailures::None }
     }
 
     /// Returns the whole seconds for which a round of 100 s waits for `upload` after `intervals`, given in seconds.
@@ -178,11 +180,20 @@ mod tests {
         };
         round.clock.start_period(100 * SECOND);
         assert_eq!(advance_clock(&mut round, NodeFailures::None), ([false; 4], false));
-        assert_eq!(advance_clock(&mut round, NodeFailures::Announced(1)), ([true, false, true, true], false));
+        assert_eq!(advance_clock(&mut round, announce_silent_nodes(1)), ([true, false, true, true], false));
         round.clock.start_period(100 * SECOND);
-        assert_eq!(advance_clock(&mut round, NodeFailures::Announced(1)), ([true, false, false, false], false));
-        assert_eq!(advance_clock(&mut round, NodeFailures::Announced(2)), ([true, false, true, true], false));
+        assert_eq!(advance_clock(&mut round, announce_silent_nodes(1)), ([true, false, false, false], false));
+        assert_eq!(advance_clock(&mut round, announce_silent_nodes(2)), ([true, false, true, true], false));
         assert_eq!(advance_clock(&mut round, NodeFailures::Unannounced), ([true; 4], true));
+    }
+
+    #[test]
+    fn begin_is_awaited_after_a_failure_only_if_the_node_is_silent() {
+        for has_silent_node in [false, true] {
+            let mut round = OverdueRound { clock: DelayClock::default(), overdue: Duration::ZERO };
+            round.clock.record_interval(SECOND, Healthy, NodeFailures::Announced { set_id: 1, has_silent_node });
+            assert_eq!(round.should_wait_for_begin(), has_silent_node);
+        }
     }
 
     #[test]

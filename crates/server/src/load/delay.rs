@@ -33,10 +33,19 @@ pub(crate) enum Condition {
 pub(crate) enum NodeFailures {
     #[default]
     None,
-    /// Every response names all of them as down, so that sites avoid them. The value identifies the set.
-    Announced(u64),
+    /// Every response names all of them as down, so that sites avoid them.
+    Announced { set_id: u64, has_silent_node: bool },
     /// Any site can run into one of them at any time.
     Unannounced,
+}
+
+impl NodeFailures {
+    fn is_new_after(self, previous: Self) -> bool {
+        match (previous, self) {
+            (Self::Announced { set_id: previous_id, .. }, Self::Announced { set_id, .. }) => previous_id != set_id,
+            failures => failures != (Self::None, Self::None),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -51,7 +60,7 @@ pub(crate) struct DelayClock {
     /// The time until every site has retried after an outage.
     remaining_recovery: Duration,
     /// Release 0.3.1 reads this instead of `failures`.
-    pub(super) has_down_node: bool,
+    has_down_node: bool,
     failures: NodeFailures,
     /// The time since `failures` last changed or was unannounced.
     pub(super) failure_age: Duration,
@@ -78,6 +87,17 @@ impl DelayClock {
         self.reading > self.healthy_reading
     }
 
+    /// Returns whether a site may still be waiting for a failed node. One that refuses connections is left at once.
+    pub(super) fn may_hold_requests(&self) -> bool {
+        match self.failures {
+            NodeFailures::None => false,
+            NodeFailures::Announced { has_silent_node, .. } => {
+                has_silent_node && self.failure_age < ANNOUNCEMENT_DURATION
+            }
+            NodeFailures::Unannounced => true,
+        }
+    }
+
     /// Returns what a node that is down can cost an upload. The chunks in flight to it are sent again, and their size
     /// grows with the period.
     pub(super) fn get_failover_delay(&self) -> Duration {
@@ -101,8 +121,7 @@ impl DelayClock {
     }
 
     pub(super) fn record_interval(&mut self, elapsed: Duration, condition: Condition, failures: NodeFailures) {
-        let is_new =
-            std::mem::replace(&mut self.failures, failures) != failures || failures == NodeFailures::Unannounced;
+        let is_new = failures.is_new_after(std::mem::replace(&mut self.failures, failures));
         self.failure_age = if is_new { Duration::ZERO } else { self.failure_age + elapsed };
         self.has_new_failure |= self.failure_age < ANNOUNCEMENT_DURATION;
         let has_down_node = failures != NodeFailures::None;

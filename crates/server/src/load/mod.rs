@@ -220,7 +220,7 @@ impl Load {
         let byte_count = update_counters(&mut tracked.stored_bytes, sample.stored_bytes);
         let delayed_byte_count = update_counters(&mut tracked.delayed_bytes, sample.delayed_bytes);
         let state = &mut tracked.state;
-        let is_succession = state.term != sample.term && matches!(sample.failures, NodeFailures::Announced(_));
+        let is_succession = state.term != sample.term && matches!(sample.failures, NodeFailures::Announced { .. });
         (state.term, state.is_overloaded) = (sample.term, sample.is_overloaded);
         state.sampled_duration += elapsed;
         state.set_planned_period(sample.period);

@@ -270,6 +270,12 @@ fn submissions_complete_in_a_severe_congestion_of_all_links() {
 }
 
 #[test]
+#[ignore = "takes minutes"]
+fn submissions_complete_in_a_severe_congestion_in_thirty_trials() {
+    assert!((0..30).all(complete_severe_overload), "bug M2b: the submissions did not complete");
+}
+
+#[test]
 fn new_leader_with_broken_links_is_replaced_in_time_despite_a_byte_limit() {
     // The election takes the other 3 s of `PROGRESS_TIMEOUT`.
     const MAX_FAULTY_TERM: Duration = Duration::from_secs(2);
