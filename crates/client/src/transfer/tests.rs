@@ -68,13 +68,12 @@ fn upload_fills_a_lossy_link() {
 
 #[test]
 fn upload_fills_the_link_although_some_replies_take_seconds() {
-    for (period, slow_seconds) in [(20, 6), (8, 3), (4, 2)] {
+    for (period, slow_seconds, min_share) in [(20, 6, 0.93), (4, 2, 0.93), (2, 2, 0.85)] {
         // The last replies are quick, because no window can hide them.
         let get_latency = |index| if index % period == 0 && index < 430 { slow_seconds * SECOND } else { SECOND / 5 };
         let known_rate = Some(0.9 * LINK_BYTES_PER_SECOND);
         let share = simulate_upload(225_000, 500, known_rate, Duration::from_millis(30), f64::INFINITY, get_latency);
-        println!("{period} {slow_seconds}: {share}");
-        assert!(share > 0.93, "{share} if one reply in {period} takes {slow_seconds} s");
+        assert!(share > min_share, "{share} if one reply in {period} takes {slow_seconds} s");
     }
 }
 
