@@ -107,3 +107,10 @@ These are shares of the link in the fluid model of `transfer/tests.rs`, where 95
 | All take 0.5 s; 1 s; 2 s | 91; 27; 15 | The same |
 
 The last row is unchanged on purpose: if every reply is slow, the cluster is overloaded, and more bytes in flight only fill its memory.
+
+## The plan after a failure
+
+On separate machines at 1998d58d (400 sites, six nodes, three regions), the upload window was 8.5 s in healthy rounds and rose to 18 s with two nodes down. It was still 16 and 13 s after
+they had returned. Those two rounds were then unsaturated, so it fell to 2 s just as a zone failed, and that close waited 10.5 s. The plan from before a failure of at least 6 s now
+returns with the nodes. Only a unit test covers that. **Open:** the window falls to a quarter after two unsaturated rounds although the same bytes saturated the cluster before,
+and the first round of a failure keeps the plan of all nodes. In that run, with five nodes paused at some time, 5.4% of the uploads were repeated; their causes were not separated.

@@ -87,6 +87,11 @@ impl DelayClock {
         self.reading > self.healthy_reading
     }
 
+    /// Returns whether a node has been down for longer than an overload makes it seem so.
+    pub(super) fn has_lasting_failure(&self) -> bool {
+        self.has_down_node && self.failure_age >= MAX_FAILOVER_DURATION
+    }
+
     /// Returns whether a site may still be waiting for a failed node. One that refuses connections is left at once.
     pub(super) fn may_hold_requests(&self) -> bool {
         match self.failures {

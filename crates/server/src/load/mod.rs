@@ -72,6 +72,8 @@ pub(crate) struct LoadState {
     pub plan: LoadPlan,
     /// The period that `plan` is for. It is zero from a leader before release 0.3.1.
     planned_period: Duration,
+    /// The plan and its period from before the nodes that are down had failed. It applies again when they return.
+    healthy_plan: Option<(LoadPlan, Duration)>,
     /// Most nodes have recently delayed chunks, which one slow or lost node cannot cause.
     pub is_overloaded: bool,
     /// The total time that the leaders' samples cover. It is zero from a leader before release 0.3.1.
@@ -83,6 +85,13 @@ impl LoadState {
         match [period, Duration::ZERO].contains(&self.planned_period) || period.is_zero() {
             true => self.plan,
             false => self.plan.scale_period(period.div_duration_f64(self.planned_period)),
+        }
+    }
+
+    /// Precedes each new plan.
+    fn save_healthy_plan(&mut self) {
+        if self.delay.has_lasting_failure() {
+            self.healthy_plan.get_or_insert((self.plan, self.planned_period));
         }
     }
 
@@ -223,6 +232,9 @@ impl Load {
         let is_succession = state.term != sample.term && matches!(sample.failures, NodeFailures::Announced { .. });
         (state.term, state.is_overloaded) = (sample.term, sample.is_overloaded);
         state.sampled_duration += elapsed;
+        if let Some(healthy_plan) = state.healthy_plan.take_if(|_| sample.failures == NodeFailures::None) {
+            (state.plan, state.planned_period) = healthy_plan;
+        }
         state.set_planned_period(sample.period);
         if std::mem::replace(&mut state.period_key, sample.period_key) != sample.period_key {
             elapsed = elapsed.min(sample.period_age);
@@ -258,6 +270,7 @@ impl Load {
         let state = &mut self.tracked.lock().state;
         if let Some(load) = RoundLoad::measure(ledger, round, state.meter, close_delay) {
             state.set_planned_period(Duration::from_secs_f64(load.period_seconds));
+            state.save_healthy_plan();
             state.plan = state.plan.compute_next(&load);
             tracing::debug!(plan = ?state.plan.0, "planned");
         }
@@ -307,6 +320,24 @@ mod tests {
             for plan in [previous_state.get_plan_for(period), state.plan] {
                 assert_eq!(plan.0.map(|it| (it.max_upload_bytes, it.upload_window_ms)), Some(expected));
             }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn plan_for_failed_nodes_ends_when_they_return_unless_they_were_only_late() {
+        let create_plan = |upload_window_ms| LoadPlan(Some(LoadStatus { upload_window_ms, ..LoadStatus::default() }));
+        for (down_tick_count, expected_window_ms) in [(60, 8000), (4, 18_000)] {
+            let load = Load::default();
+            load.adopt_state(LoadState { plan: create_plan(8000), ..LoadState::default() });
+            for _ in 0..down_tick_count {
+                advance(TICK_INTERVAL).await;
+                let failures = NodeFailures::Announced { set_id: 1, has_silent_node: true };
+                load.record_sample(LoadSample { failures, ..create_healthy_sample(1) });
+            }
+            load.tracked.lock().state.save_healthy_plan();
+            load.tracked.lock().state.plan = create_plan(18_000);
+            let state = load.record_sample(create_healthy_sample(1));
+            assert_eq!(state.plan.0.unwrap().upload_window_ms, expected_window_ms);
         }
     }
 
