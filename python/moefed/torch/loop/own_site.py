@@ -121,7 +121,7 @@ class OwnSite(Site, WithoutPrivateCalls):
                 self._session.record_upload(None, training_round.base_version)
 
         ranks = self._ranks
-        self.resumed_receipts += ranks.run_call("iterate_rounds", self._session.resume_submissions)
+        self.resumed_receipts += ranks.run_call("iterate_rounds", lambda: self._session.resume_submissions())
         for _ in itertools.count() if round_count is None else range(round_count):
             if not ranks.run_call("iterate_rounds", lambda: self._session.load_round()):
                 self._mask_published_experts()
