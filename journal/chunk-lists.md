@@ -78,10 +78,11 @@ development build, so compare bytes, and times only by their growth. Stripes hav
 | Median duration of a begin, on loopback | 0.14 s | 0.09 s | 0.10 s |
 
 The log still has 12 bytes for each expert of each site. A node's lists took 91 MB of disk at 400 sites. That is 4 in N of all entries.
-A begin waits for no list, so it has no further round trip. Its latency across regions was not measured.
+A begin waits for no list. On six nodes in three regions 70 ms apart, the median of 40 begins of 300 chunks took 0.15 s before and now.
+With 4,800 chunks it took 0.18 s before and takes 0.16 s now, with this release's pipelined appends.
 
 **The audit.** The nodes' CPU time for a chunk, at 300, 3,000 and 12,000 chunks a submission: 442, 830 and 1,938 µs before, and 367, 363
-and 417 µs now.
+and 417 µs now. A submission of 66,024 chunks was audited in 22 s.
 
 **Stored chunks.** Three nodes each held 1.02 million chunks of one round, in 73,752 stripes. An idle node had 170 MB.
 
@@ -94,7 +95,8 @@ The index's own gain was not measured. Its entry has 84 bytes instead of 224, be
 
 With 400 sites on 12 nodes, a node holds 1.2 million chunks of each round, and two earlier rounds. That was not run: it takes 15 GB of disk
 a node. Scaled from the second row it is 1.0 GB at the close and up to 0.6 GB for the earlier rounds, and real chunks add 0.3 GB of
-buffers. This overstates the cost of the stripes, of which such a node has a quarter. **So the aim of 1.5 GB is not shown.** The
+buffers. This overstates the cost of the stripes, about 2.6 KB each at a close, of which such a node has a quarter.
+**So the aim of 1.5 GB is not shown.** The
 largest remaining part is the index of the retained rounds, which could stay in the segments' footers until an audit needs it.
 
 **The simulation.** 100 new seeds passed in each of its eight modes. Its check of P1 now takes the hashes from the sites' requests.
