@@ -25,6 +25,7 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(4);
 /// The bytes that may be in flight before another request is sent.
 pub(crate) struct SendWindow {
     limit_bytes: usize,
+    /// The lowest latency since that of the last request which had no other in front of it.
     min_latency: Duration,
 }
 
@@ -37,7 +38,7 @@ impl Default for SendWindow {
 impl SendWindow {
     /// `queued_bytes` were in flight once the request of `byte_count` had been sent.
     fn record_response(&mut self, byte_count: usize, queued_bytes: usize, latency: Duration) {
-        self.min_latency = self.min_latency.min(latency);
+        self.min_latency = if queued_bytes == byte_count { latency } else { self.min_latency.min(latency) };
         if latency > 2 * self.min_latency + MAX_QUEUE_DELAY {
             self.limit_bytes = self.limit_bytes.saturating_sub(byte_count).max(MIN_WINDOW_BYTES);
         } else if 2 * queued_bytes >= self.limit_bytes {
@@ -114,4 +115,20 @@ pub(crate) fn send_pipelined<'a, S: PipelinedSender<'a>>(
         }
     })
     .boxed()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn window_shrinks_behind_a_queue_and_recovers_from_a_longer_route() {
+        let mut window = SendWindow::default();
+        window.record_response(100, 100, Duration::from_millis(1));
+        (0..4).for_each(|_| window.record_response(PAGE_BYTES, 2 * PAGE_BYTES, Duration::from_millis(200)));
+        assert_eq!(window.limit_bytes, MIN_WINDOW_BYTES);
+        window.record_response(PAGE_BYTES, PAGE_BYTES, Duration::from_millis(200));
+        (0..40).for_each(|_| window.record_response(PAGE_BYTES, MAX_WINDOW_BYTES, Duration::from_millis(200)));
+        assert_eq!(window.limit_bytes, MAX_WINDOW_BYTES);
+    }
 }
