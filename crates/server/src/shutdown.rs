@@ -16,8 +16,8 @@ use crate::node::NodeContext;
 
 /// Limits the wait for the requests in progress. Their clients repeat them on another node.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
-/// Covers the heartbeat that reports the stop, and the one that tells the other nodes.
-const NOTICE_TIMEOUT: Duration = TICK_INTERVAL.saturating_mul(4);
+/// Covers the heartbeat that reports the stop, the commit of any substitutes, and the heartbeat that tells the other nodes.
+const NOTICE_TIMEOUT: Duration = TICK_INTERVAL.saturating_mul(10);
 
 #[derive(Default)]
 pub(crate) struct Shutdown {

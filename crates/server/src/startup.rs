@@ -130,7 +130,7 @@ impl Node {
         Ok(Self { context })
     }
 
-    /// Returns, within about two seconds, once the process can end without delaying a client or another node.
+    /// Returns, within about three seconds, once the process can end without delaying a client or another node.
     pub async fn drain_requests(&self) {
         crate::shutdown::drain_node(&self.context).await;
     }

@@ -99,15 +99,20 @@ impl Controller {
     async fn send_heartbeat(self: Arc<Self>, node: NodeSpec, view: Arc<ClusterView>) {
         let (sent_at, leader_index) = (Instant::now(), self.context.ledger.get_applied_index());
         let replacement_delay = self.context.ledger.read(get_replacement_delay);
-        let result =
-            self.context.rpc.call_node(&node, &HEARTBEAT, &HeartbeatRequest::Heartbeat(view), HEARTBEAT_TIMEOUT).await;
+        let result = self
+            .context
+            .rpc
+            .call_node(&node, &HEARTBEAT, &HeartbeatRequest::Heartbeat(view.clone()), HEARTBEAT_TIMEOUT)
+            .await;
+        // A node that is stopping exits once it is listed as down, so its stripes must have substitutes by then.
+        let may_stop = result.as_ref().is_ok_and(|report| report.is_stopping)
+            && node.id != self.context.config.node_id
+            && self.has_stripe_majorities(|other| other != node.id && !view.down_nodes.contains(&other));
         let mut health_by_node = self.health.lock();
         let Some(health) = health_by_node.get_mut(&node.id) else { return };
         health.is_heartbeat_in_flight = false;
         match result {
-            Ok(report) if report.is_stopping && node.id != self.context.config.node_id => {
-                health.record_refused_connection();
-            }
+            Ok(_) if may_stop => health.record_refused_connection(),
             Ok(report) => health.record_report(report, sent_at.elapsed(), leader_index, replacement_delay),
             Err(CallError::Transport(TransportError::Connect(_))) => health.record_refused_connection(),
             Err(error) => tracing::debug!(node = node.name, %error, "heartbeat failed"),

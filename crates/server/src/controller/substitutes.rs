@@ -42,7 +42,9 @@ impl Controller {
     fn list_unavailable_nodes(&self) -> BTreeSet<NodeId> {
         let health_by_node = self.health.lock();
         let entries = health_by_node.iter().filter(|(_, health)| {
-            health.has_been_down_for(SUBSTITUTION_DELAY) || health.has_been_write_blocked_for(SUBSTITUTION_DELAY)
+            health.has_been_down_for(SUBSTITUTION_DELAY)
+                || health.has_been_write_blocked_for(SUBSTITUTION_DELAY)
+                || health.report.as_ref().is_some_and(|report| report.is_stopping)
         });
         entries.map(|(node, _)| *node).collect()
     }

@@ -91,7 +91,7 @@ async fn restart_service(cluster: &TestCluster, index: u32) -> Node {
 }
 
 #[test]
-fn rolling_restart_beside_a_dead_node_stalls_no_read_and_needs_no_operator() {
+fn rolling_restart_beside_a_dead_node_stalls_no_read_and_no_submission() {
     run_with_cluster(create_options(), async |cluster| {
         let mut services = Vec::new();
         for index in 0..NODE_COUNT {
@@ -111,9 +111,12 @@ fn rolling_restart_beside_a_dead_node_stalls_no_read_and_needs_no_operator() {
                 let liveness: Liveness = reader.call_json("site-0", "GET /v1/liveness", ()).await.unwrap();
                 assert!(liveness.down_nodes.contains(&NodeId(index)), "{liveness:?}");
                 node.process.crash();
-                sleep(Duration::from_secs(1)).await;
+                let submission = timeout(Duration::from_millis(200), cluster.submit_accepted(0));
+                let receipt = submission.await.expect("the submission has stalled");
+                cluster.verify_version(cluster.admin.close_round().await.unwrap(), &[receipt]).await;
                 cluster.start_node(index).await;
-                verify_ledger_without(&cluster, &[0]).await;
+                let is_ready = |status: &ClusterStatus| status.nodes[1..].iter().all(|node| node.ready);
+                cluster.wait_for_status("the other nodes to be ready", is_ready).await;
             };
             let read_rounds = async {
                 loop {
