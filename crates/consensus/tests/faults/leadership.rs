@@ -207,3 +207,22 @@ fn peers_without_the_pipelined_methods_receive_the_log_and_the_snapshot() {
         cluster.check_running_nodes().await;
     });
 }
+
+#[test]
+fn deposed_leader_serves_no_read_from_the_answers_of_its_former_followers() {
+    run_seeds(10, async |simulation| {
+        let cluster = Cluster::new(simulation, 3).create(3).await;
+        let [leader_id, follower_ids @ ..] = [0, 1, 2].map(|offset| (cluster.get_leader() + offset) % 3);
+        let old_leader = cluster.get_running_node(leader_id).unwrap().process;
+        old_leader.pause();
+        cluster.add_values(follower_ids[0], 3).await;
+        // Neither a heartbeat nor its response tells the old leader of its successor.
+        cluster.refused_operations.lock().push("append");
+        follower_ids
+            .iter()
+            .for_each(|id| cluster.network.block_connections(&format_host(*id), &format_host(leader_id)));
+        // A barrier that succeeds is checked against the acknowledged values.
+        let resume_leader = async { old_leader.resume() };
+        tokio::join!(biased; cluster.try_check_node(leader_id), resume_leader);
+    });
+}
