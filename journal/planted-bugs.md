@@ -113,3 +113,8 @@ nothing about safety. The present patch changes both conditions.
 
 On 9e0fcb9 a test caught each of the 18 bugs. To save time, each bug ran only against one suite that had caught it before, and
 that suite first passed without a bug. The simulation's seeds were not counted again.
+
+## Boot records and read barriers
+
+`boot-record-ignores-log`, `boot-record-below-floor` and `read-barrier-ignores-ballots` ran against 61 of the consensus crate's fault
+tests. The directed tests caught them: two, one and one. The random faults of three voters caught none. The whole-cluster seeds were not run with them.

@@ -17,3 +17,5 @@ one with an empty directory would.
 
 **Tests.** `damaged_stores::node_with_an_unreadable_log_recovers_from_its_peers`, `read_errors::a_majority_with_unreadable_logs_keeps_them`,
 and case QA2, which is expected to fail.
+
+**Narrowed** to a reboot of the other voters' machines. After a restart of their processes they resume on their [boot records](../boot-records.md).

@@ -17,3 +17,6 @@ Only the operator knows that no disk was restored.
 `moefed cluster resume --no-disk-was-restored`. `assume_no_disk_rollback` gives that confirmation in advance.
 
 **Test.** Case V14 of tests/known_bugs, expected to fail.
+
+**Narrowed** to a reboot of the machine beside a dead voter that has no replacement, by [boot records](../boot-records.md) and the
+[replacement of voters](../voter-replacement.md).
