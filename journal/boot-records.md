@@ -30,6 +30,14 @@ a healthy cluster from a stale record unless its fence takes longer.
 | 3 voters | 2 | 1 | 40,287 |
 | 4 voters | 2 | 2 | 547,428 |
 | Replacing one of 3 | 1 | 1 | 1,472,969 |
+| 3 voters, with interleaved polls | 2 | 1 | 483,978 |
+| 3 voters, two entries | 3 | 1 | 977,270 |
+| 5 voters | 2 | 2 | 290,054 |
+| Replacing one of 3 | 2 | 1 | 12,798,934 |
+| Removing one of 4 | 2 | 1 | 8,880,422 |
+
+The same searches check the read barrier: no quorum of running nodes confirms a ballot once a higher one has won. If a node that is
+recovering may confirm, four steps give a stale read.
 
 | Rule removed | Steps to a lost entry |
 |---|---|

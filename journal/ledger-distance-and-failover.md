@@ -38,6 +38,11 @@ Real processes, single runs on a shared machine at load 40 to 120:
 
 The first row includes the gain of the chunk lists; the second does not. The links were a router in Python, which may have limited the second.
 
+With 45 sites, `deadline-burst` and experts of 8 kB on six nodes, the p99 overhead without a fault was 0.31 to 0.36 s in one zone and 1.17 to
+1.22 s at 70 ms (load 90, before sites chose the nearest zone). In a rolling restart beside a dead node every site was on time, at 0 and at
+70 ms. The close still waited up to 0.5 and 0.7 s for uploads that were pending at the stop (load 220, so the overheads say little).
+One earlier run of that stopped for good, with TLS handshakes that stalled in the simulator's relay; the two runs after the relay's fix did not.
+
 ## Options and mistakes
 
 | Option | Result |
