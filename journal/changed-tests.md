@@ -208,3 +208,10 @@ The reader made these changes itself, and no other model has read them.
 | `ledger`: `published_manifest_moves_to_the_archive_...` | The archived record is a summary. With the chunks added, it must equal the manifest |
 | `ledger`: the harness; `server`: `replicas/cluster.rs` | A begin is the `RegisterSubmission` that a node proposes at that level. The random commands still include `BeginSubmission` |
 | `ledger`: `privacy.rs`, `random_commands.rs` | They build a `NoiseEstimator`. The expected values are unchanged |
+
+## The sum on the gradient's device
+
+| Test | Change |
+|---|---|
+| `client`: `no_vector_moves_the_sum_beyond_the_bound` | Moved to `test_bounded_sum.py`, with the same count and assertions, and three more dtypes |
+| `seeded_noise.py`, `charges.rs`, `test_one_patient_moves_the_sums_...`, `test_releases_of_a_campaign_...`, `compute_errors` | They use `start_sum` and `take_edges`. The assertions are unchanged |

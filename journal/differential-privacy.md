@@ -34,7 +34,7 @@ Paths are under crates/client/src/privacy and python/moefed/torch/loop/private.
 2. **A patient's vectors** (`worker_passes.py`, `model_state.py`) depend on p's records, the published model, earlier noisy results and a
    random seed of p's own. The callback runs once for each patient, in a [worker process](private-worker.md) that has built its own model,
    and all that the model and the callback can reach is restored in between. A pass that fails, crashes or times out adds only to a count of failures.
-3. **Sensitivity** (`bounded_sum.rs`). A charge has several sums, whose shares a_j add to at most 1 (`Charge::add_noise` asserts
+3. **Sensitivity** (`bounded_sum.py`). A charge has several sums, whose shares a_j add to at most 1 (`Charge::start_sum` asserts
    it). With noise s = 2^30, p adds to sum j an integer vector of norm at most B = s × sqrt(a_j c 2^-32). The vector is scaled
    to B (1 − 1e-6) − sqrt(d)/2 and each element is rounded, which adds at most sqrt(d)/2. The norm is summed in f64, where squares of
    f32 values are exact and cannot overflow or underflow, so its relative error is below 2^32 × 2^-53 / 2 = 2.4e-7. A vector that is not finite
@@ -42,7 +42,7 @@ Paths are under crates/client/src/privacy and python/moefed/torch/loop/private.
    sum would not: its rounding errors depend on all the terms.
 4. **Noise** (`noise.rs`). The site releases S + floor(sZ) modulo 2^64 for standard normal Z. S is an integer, so that is a
    function of S + sZ, and by G and P sum j is sqrt(a_j c 2^-32)-GDP for p. No result about the discrete Gaussian is needed.
-   Each sum has its own ChaCha12 stream, seeded by the operating system. The census and the step of a first charge are two
+   Each thread of each sum has its own ChaCha12 stream, seeded by the operating system. The census and the step of a first charge are two
    adaptive mechanisms under F.
 5. **Everything else is P**: the size, token counts, choice of experts, rates, momentum, encoding, declared noise, metrics and the
    routing history that orders downloads. The list of unused tensors follows from `requires_grad`. The reported epsilon is that of

@@ -20,7 +20,7 @@ from moefed.errors import MoefedError
 MIN_SHARED_BYTES = 1 << 16
 ALIGNMENT_BYTES = 64
 MFD_CLOEXEC = 1
-_C_LIBRARY = ctypes.CDLL(None, use_errno=True)
+C_LIBRARY = ctypes.CDLL(None, use_errno=True)
 
 
 class _Pickler(pickle.Pickler):
@@ -59,7 +59,7 @@ def encode_value(value: object) -> Encoded:
 
 def _create_memory() -> BinaryIO:
     """The interpreters of conda are built for an old C library, and lack `os.memfd_create`."""
-    if (descriptor := _C_LIBRARY.memfd_create(b"moefed", MFD_CLOEXEC)) < 0:
+    if (descriptor := C_LIBRARY.memfd_create(b"moefed", MFD_CLOEXEC)) < 0:
         raise OSError(code := ctypes.get_errno(), f"memfd_create failed: {os.strerror(code)}")
     return os.fdopen(descriptor, "r+b")
 

@@ -26,6 +26,7 @@ from moefed.layout import Layout
 from moefed.rounds import NO_INSTRUCTIONS, RoutingInstructions
 from moefed.snapshot import decode_group
 from moefed.torch.loop.private.channel import (
+    C_LIBRARY,
     Encoded,
     EncodedError,
     encode_error,
@@ -182,10 +183,18 @@ def _exit_with_parent() -> None:
     os._exit(1)
 
 
+def _retain_freed_memory() -> None:
+    """glibc would return each patient's gradient to the kernel, and the next pass would fault its pages in again."""
+    trim_threshold_option, mmap_threshold_option = -1, -3
+    C_LIBRARY.mallopt(trim_threshold_option, 1 << 30)
+    C_LIBRARY.mallopt(mmap_threshold_option, 1 << 25)
+
+
 def serve_requests(connection: Connection, environment: dict[str, str], thread_count: int) -> None:
     os.environ.clear()
     os.environ.update(environment)
     torch.set_num_threads(thread_count)
+    _retain_freed_memory()
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C reaches the whole process group, and is the script's.
     threading.Thread(target=_exit_with_parent, daemon=True).start()
     server = _Server(connection)
