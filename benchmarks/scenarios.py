@@ -47,7 +47,9 @@ class Scenario:
         command = [str(binary), "simulate", "--print-workload", "--workload", self.builtin_name]
         command += ["--sites", str(self.site_count), "--rounds", str(self.round_count)]
         command += ["--expert-bytes", str(self.expert_bytes), "--seed", str(seed)]
-        command += ["--round-duration", *(["10m", "--no-training"] if self.closes_early else [self.round_duration])]
+        # The private planner chooses its encodings by their share of the round, so that must keep production's scale.
+        command += ["--round-duration", "10m" if self.closes_early and not self.is_private else self.round_duration]
+        command += ["--no-training"] * self.closes_early
         command += [] if self.is_throttled else ["--unthrottled"]
         command += ["--private"] * self.is_private
         workload: Document = json.loads(subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout)
