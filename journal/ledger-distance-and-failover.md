@@ -38,8 +38,20 @@ Real processes, single runs on a shared machine at load 40 to 120:
 
 The first row includes the gain of the chunk lists; the second does not. The links were a router in Python, which may have limited the second.
 
-With 45 sites, `deadline-burst` and experts of 8 kB on six nodes, the p99 overhead without a fault was 0.31 to 0.36 s in one zone and 1.17 to
-1.22 s at 70 ms (load 90, before sites chose the nearest zone). In a rolling restart beside a dead node every site was on time, at 0 and at
+The sites' p99 overhead, with 45 sites, `deadline-burst` and experts of 8 kB on six nodes. Each is one round at load 65 to 70, and includes
+the same release's changes to the close and to the choice of a zone. Every site was on time.
+
+| Fault of the leader | One zone | Regions 70 ms apart | The close's wait in that |
+|---|---|---|---|
+| None | 0.27 to 0.35 s | 0.94 to 1.07 s | None |
+| SIGKILL | 0.45 s | 2.04 s | 0.56 s |
+| Pause | 1.05 s | 2.52 s | 0.71 s |
+| Isolation | 1.10 s | 2.37 s | 0.51 s |
+| SIGTERM | 0.40 s | 1.63 s | 0.32 s |
+
+At 70 ms a failure thus adds 1.0 to 1.5 s, which misses the target of 1 s by the close's wait.
+
+In a rolling restart beside a dead node every site was on time, at 0 and at
 70 ms. The close still waited up to 0.5 and 0.7 s for uploads that were pending at the stop (load 220, so the overheads say little).
 One earlier run of that stopped for good, with TLS handshakes that stalled in the simulator's relay; the two runs after the relay's fix did not.
 
