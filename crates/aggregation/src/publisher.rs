@@ -60,10 +60,11 @@ struct Results {
     attempted: Attempted,
 }
 
-/// Returns whether `node` is in the shortest prefix of the stripe's holders that is a majority.
-fn is_in_leading_majority(placement: &StripePlacement, node: NodeId) -> bool {
-    let iterate_predecessors = || placement.iterate_holders().take_while(|holder| *holder != node);
-    !placement.has_majority(|holder| iterate_predecessors().any(|predecessor| predecessor == holder))
+/// Returns whether `node` is in the shortest prefix of the stripe's holders that is a majority without those that are
+/// down. Beside substitutes a replica that has returned may lack the whole round, so every holder leads.
+fn is_in_leading_majority(placement: &StripePlacement, node: NodeId, is_down: impl Fn(NodeId) -> bool) -> bool {
+    let is_predecessor = |other| placement.iterate_holders().take_while(|holder| *holder != node).any(|it| it == other);
+    !placement.substitutes.is_empty() || !placement.has_majority(|holder| is_predecessor(holder) && !is_down(holder))
 }
 
 pub struct Publisher {
@@ -143,7 +144,8 @@ impl Publisher {
         self.update_closing_weights(|weights| weights.begin_round(&plan));
         let (mut targets, durable_hashes) = (group_chunks(&plan, node), self.list_durable_hashes(round));
         targets.retain(|stripe, _| !durable_hashes.contains_key(stripe));
-        let is_leading = |stripe| is_in_leading_majority(plan.placement.get_stripe(stripe), node);
+        let is_down = |holder| self.replica.peers.is_down(holder);
+        let is_leading = |stripe| is_in_leading_majority(plan.placement.get_stripe(stripe), node, is_down);
         let (leading_targets, other_targets) = targets.into_iter().partition(|(stripe, _)| is_leading(*stripe));
         let priority =
             self.closing_weights.borrow().choose_write_priority(self.replica.store.get_usage().available_bytes);
@@ -308,9 +310,17 @@ mod tests {
             StripePlacement { replica_move, ..StripePlacement::new(replicas.iter().copied().map(NodeId).collect()) };
         placement
             .iterate_holders()
-            .filter(|node| is_in_leading_majority(&placement, *node))
+            .filter(|node| is_in_leading_majority(&placement, *node, |_| false))
             .map(|node| node.0)
             .collect()
+    }
+
+    #[test]
+    fn third_replica_leads_beside_one_that_is_down_and_a_substitute_always_leads() {
+        let mut placement = StripePlacement::new([0, 1, 2].map(NodeId).to_vec());
+        assert!(is_in_leading_majority(&placement, NodeId(2), |node| node == NodeId(0)));
+        placement.set_substitutes(vec![NodeId(3)]);
+        assert!(is_in_leading_majority(&placement, NodeId(3), |_| false));
     }
 
     #[test]

@@ -190,9 +190,10 @@ fn status_warns_of_the_certificate_in_use_after_an_incomplete_renewal() {
 
 #[test]
 fn revert_exits_at_its_timeout_if_the_open_round_cannot_be_published() {
-    let mut cluster = TestCluster::start();
+    // Three voters remain, and half of the stripes have no replica from which a substitute could fetch.
+    let mut cluster = TestCluster::start_with(|options| options.node_count = 6);
     cluster.submit_accepted("site-000", &Vec::from_iter((0..EXPERT_COUNT).map(|expert| (expert, 1))));
-    ["node-3", "node-4"].iter().for_each(|name| cluster.nodes.kill_node(name).unwrap());
+    ["node-3", "node-4", "node-5"].iter().for_each(|name| cluster.nodes.kill_node(name).unwrap());
     cluster.run_admin_command("model pin --version 0");
     let mut revert = cluster.build_admin_command("model revert --version 0 --timeout 3s").spawn();
     wait_until("the revert to exit", || revert.0.try_wait().unwrap().is_some());

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use moefed_ledger::planner::Planner;
-use moefed_ledger::{Ledger, NodeRecord, Operation};
+use moefed_ledger::{Ledger, NodeRecord, Operation, Outcome};
 use moefed_platform::process::run_compute;
 use moefed_protocol::{ApiError, Capacity, FeatureLevel, NodeId};
 use tokio::time::sleep;
@@ -73,7 +73,9 @@ impl Controller {
             return Ok(());
         }
         let stripe_count: usize = plan.changes.iter().map(|(_, stripes)| stripes.len()).sum();
-        tracing::warn!(stripe_count, unavailable_nodes = ?input.unavailable_nodes, "changing the substitutes");
-        ledger.propose_in_term(Operation::ApplySubstitutionPlan(plan), term).await.map(drop)
+        if ledger.propose_in_term(Operation::ApplySubstitutionPlan(plan), term).await? == Outcome::Applied {
+            tracing::warn!(stripe_count, unavailable_nodes = ?input.unavailable_nodes, "changed the substitutes");
+        }
+        Ok(())
     }
 }
