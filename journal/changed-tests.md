@@ -137,6 +137,8 @@ on a local cluster, and no test had caught them.
 | `server`: `shard_without_a_majority_delays_only_...`, `metrics_follow_rounds_...` | Three replicas are down instead of two, with the same assertions | A stripe with one live replica gets a substitute |
 | `server`: `stripes_without_a_majority_replace_a_replica_before_...` | Deleted. It expected a round 45 s after two crashes | `substitutes.rs` expects one within 4 s for all 15 pairs. `disk_placement.rs` covers the move after 30 s |
 | `rounds/test_revert.py`: `test_revert_ends_at_its_timeout`; `cli`: `revert_exits_at_its_timeout_...` | Three of six nodes are down instead of two of five, so that the round is still blocked | The same |
+| `restore/test_studies.py`: `test_backup_before_the_last_publication_...` | The third replica misses the submission, on nine nodes, so that the round is still blocked. The assertions are the same | The same |
+| `nodes/test_partitions.py`: N8 | No longer an expected failure, and it publishes a round too | The leader substitutes the replicas that it cannot reach |
 | `determinism`: the P1 check | Counts substitutes and former substitutes beside the replicas | The invariant in substitutes.md |
 
 ## A private round is charged at its release time

@@ -88,7 +88,7 @@ The new builds were development builds, on a machine with 32 cores and a load of
 | 565a8f95 | | 48.5 | 45.2 | 46.3 | 76 to 87% |
 | Substitutes, d83c5a2d | 4.8 | 10.0, 12.8 | 8.4 | 9.3 | 100% |
 | Five replicas, `five-replicas.patch` on d83c5a2d | 11.0 | 9.3 | 6.6 | 4.8 | 100% |
-| Substitutes, 6a2be47b, which has the new routing and send window too | 7.5, 5.7, 5.0 | 12.9, 11.4 | 13.3 | 8.4 | 100% |
+| Substitutes, 6a2be47b, which has the new routing and send window too | 7.5, 5.7, 5.0 | 12.9, 11.4 | 13.3, 8.9, 8.6 | 8.4 | 100% |
 
 | Without a failure, one run each | Three replicas | Five |
 |---|---|---|
@@ -96,7 +96,7 @@ The new builds were development builds, on a machine with 32 cores and a load of
 | Bytes that the nodes receive for each merged byte | 3.2 | 5.3 |
 | Node CPU time; largest disk | 39 s; 295 MB | 47 s; 441 MB |
 
-**Five replicas win the round of the failure**, by 1 to 4.5 s, because nothing is copied and the dead nodes' copies are saved. They lose
+**Five replicas win the round of the failure**, by 0.7 to 4.5 s, because nothing is copied and the dead nodes' copies are saved. They lose
 every healthy round, and cost two thirds more traffic and half as much disk again. Five of six nodes also cannot survive a zone and a further
 node: three of the five are then down for half of the stripes (counted, not run). Substitutes stay.
 
@@ -107,7 +107,9 @@ spools are the only ones, and a hospital's uplink is the scarcer resource.
 The substitution was committed 2.1 s after the pause of the leader and another node, in the one run whose log I read.
 
 A commit first gave the substitute 3 s to fetch, and then asked the site for the chunks. They went to the survivor and crossed its link again.
-The commit now waits while the substitute's copies progress. COMMIT_WAIT
+The commit now waits while the substitute's copies progress. In two alternating runs each, with nodes 4 and 5 paused and a load of about 75,
+the repeated uploads fell from 7.9 and 6.7% to 2.9 and 3.4%. The p99 overhead did not change: 9.1 and 8.4 s before, 8.9 and 8.6 s after.
+The earlier side was a release build.
 
 **On separate machines** (1998d58d, 400 sites, 4 cores and 101 to 338 MB/s a node, 30 to 70 ms, one run) every site was on time through two paused
 nodes, a zone, and a further node. The p99 overhead rose from 12.8 s to 30.4 s and to 27.3 s, **which misses the target of 7 s more.** The survivor and one

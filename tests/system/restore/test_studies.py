@@ -3,12 +3,9 @@
 import json
 import shutil
 import signal
-import ssl
 import subprocess
 import threading
 import time
-import tomllib
-import urllib.request
 from functools import partial
 
 import numpy as np
@@ -26,22 +23,18 @@ from system.harness import (
 
 
 def test_backup_before_the_last_publication_restores_a_finished_study():
-    """The backup follows `study finish`."""
-    cluster = Cluster(node_count=5)
+    """The backup follows `study finish`. Round 2 waits for chunks that only two stopped nodes hold."""
+    # Nodes 6 to 8 are the replicas of every third stripe, and do not vote.
+    cluster = Cluster(node_count=9)
     cluster.wait_until_ready()
     assert cluster.sync_and_submit(0).returncode == 0
     cluster.close_round()
-    assert cluster.sync_and_submit(0).returncode == 0
     cluster.wait_until_ready()
     time.sleep(2)
-    config = tomllib.loads((cluster.directory / "admin.toml").read_text())
-    request = urllib.request.Request(
-        f"https://127.0.0.1:{cluster.get_node('n0').api_port}/v1/cluster",
-        headers={"Authorization": f"Bearer {config['operator_token']}"},
-    )
-    context = ssl.create_default_context(cafile=cluster.directory / "ca.pem")
-    replicas = json.load(urllib.request.urlopen(request, context=context))["stripe_replicas"][0]
-    cluster.stop_nodes(*(f"n{node_id}" for node_id in replicas[:2]))
+    cluster.stop_nodes("n8")
+    assert cluster.sync_and_submit(0).returncode == 0
+    cluster.stop_nodes("n6", "n7")
+    cluster.get_node("n8").start_process()
     time.sleep(3)
     cluster.run_command("study", "finish", "--timeout", "8s")
     status = cluster.get_status()
