@@ -39,17 +39,18 @@ pub fn create_source(checkpoint: Checkpoint, layout: Arc<ModelLayout>) -> Arc<dy
 }
 
 /// Writes the stripes that `export` gives to its sink. The file appears at `path` only when it is complete.
-pub async fn write_model(
+pub async fn write_model<T>(
     path: &Path,
     layout: &ModelLayout,
     options: ExportOptions,
-    export: impl AsyncFnOnce(Arc<dyn StripeSink>) -> moefed_client::Result<()>,
-) -> Result<()> {
+    export: impl AsyncFnOnce(Arc<dyn StripeSink>) -> moefed_client::Result<T>,
+) -> Result<T> {
     let writer = Arc::new(CheckpointWriter::create(path, layout, options)?);
     let sink_writer = writer.clone();
-    export(Arc::new(move |stripe: StripeIndex, weights: &[f32]| {
+    let output = export(Arc::new(move |stripe: StripeIndex, weights: &[f32]| {
         sink_writer.write_stripe(stripe, weights).map_err(|error| error.to_string())
     }))
     .await?;
-    Ok(Arc::into_inner(writer).context("the export returned while it still held its sink")?.finish()?)
+    Arc::into_inner(writer).context("the export returned while it still held its sink")?.finish()?;
+    Ok(output)
 }

@@ -35,6 +35,14 @@ pub struct SyncOutcome {
     pub downloaded_bytes: u64,
 }
 
+#[derive(Clone, Copy)]
+struct SyncRequest<'a> {
+    minimum: Version,
+    experts: Option<&'a BTreeSet<ExpertIndex>>,
+    format: WeightsFormat,
+    decoding: Decoding,
+}
+
 /// What one call has downloaded, across restarts.
 #[derive(Default)]
 pub(super) struct DownloadTotals(Mutex<(BTreeSet<ExpertIndex>, u64)>);
@@ -112,10 +120,53 @@ impl Downloader {
         minimum: Version,
         experts: Option<&BTreeSet<ExpertIndex>>,
         format: WeightsFormat,
-        mut select_experts: impl FnMut(&RoundInfo) -> Option<BTreeSet<ExpertIndex>>,
+        select_experts: impl FnMut(&RoundInfo) -> Option<BTreeSet<ExpertIndex>>,
         maintain: impl Fn(RoundInfo) -> M,
     ) -> Result<SyncOutcome> {
-        let (totals, mut released_version) = (DownloadTotals::default(), None);
+        let request = SyncRequest { minimum, experts, format, decoding: Decoding::AtOnce };
+        let totals = DownloadTotals::default();
+        let version = self.sync_version(request, select_experts, maintain, &totals).await?;
+        Ok(totals.into_outcome(version))
+    }
+
+    /// Decodes each stripe once, for its verification and for `sink`. A damaged one causes an ordinary sync and export.
+    pub async fn sync_and_export<M: Future<Output = ()>>(
+        &self,
+        minimum: Version,
+        experts: Option<&BTreeSet<ExpertIndex>>,
+        sink: Arc<dyn StripeSink>,
+        maintain: impl Fn(RoundInfo) -> M,
+    ) -> Result<SyncOutcome> {
+        let (format, totals) = (self.connection.options.weights_format, DownloadTotals::default());
+        let request = SyncRequest { minimum, experts, format, decoding: Decoding::InExport };
+        let mut version = self.sync_version(request, |_| None, &maintain, &totals).await?;
+        let layout = self.rounds.get_layout().await?;
+        let stripes = list_model_stripes(&layout, experts);
+        let export_if_valid = |stripe| {
+            let (cache, layout, sink) = (self.cache.clone(), layout.clone(), sink.clone());
+            run_compute(move || {
+                let weights = cache.get_readable_key(version, stripe).and_then(|key| cache.read_stripe(&layout, key));
+                weights
+                    .map_or(Ok(false), |it| sink.write_stripe(stripe, &it).map(|()| true))
+                    .map_err(ClientError::Output)
+            })
+        };
+        if map_stripes(&layout, stripes.clone(), export_if_valid).await?.contains(&false) {
+            let request = SyncRequest { decoding: Decoding::AtOnce, ..request };
+            version = self.sync_version(request, |_| None, maintain, &totals).await?;
+            self.export(version, stripes, sink).await?;
+        }
+        Ok(totals.into_outcome(version))
+    }
+
+    async fn sync_version<M: Future<Output = ()>>(
+        &self,
+        SyncRequest { minimum, experts, format, decoding }: SyncRequest<'_>,
+        mut select_experts: impl FnMut(&RoundInfo) -> Option<BTreeSet<ExpertIndex>>,
+        maintain: impl Fn(RoundInfo) -> M,
+        totals: &DownloadTotals,
+    ) -> Result<Version> {
+        let mut released_version = None;
         loop {
             let (layout, manifest) = tokio::try_join!(biased; self.prepare_download(experts), self.poll_manifest(minimum, experts, &maintain))?;
             let (version, format) = (manifest.version, select_format(format, &manifest.round));
@@ -127,12 +178,12 @@ impl Downloader {
                     return Ok(false);
                 }
                 self.announce_download(version, &keys);
-                let fetch = self.fetch_stripes(&layout, version, &keys, Decoding::AtOnce, &totals);
+                let fetch = self.fetch_stripes(&layout, version, &keys, decoding, totals);
                 tokio::try_join!(biased; fetch, self.rounds.persist_high_water_mark())?;
                 self.switch_version(&layout, version, format, keys.clone()).await.map(|()| true)
             };
             match tokio::join!(biased; download, maintain(manifest.round)).0 {
-                Ok(true) => return Ok(totals.into_outcome(version)),
+                Ok(true) => return Ok(version),
                 Ok(false) => {}
                 Err(error) if error.get_api_code() == Some(ErrorCode::Released) && released_version < Some(version) => {
                     released_version = Some(version);
@@ -277,6 +328,9 @@ impl Downloader {
             keys.filter(|key| self.cache.get_verification(*key) == verification).collect()
         };
         let download_missing = || self.download_stripes(layout, version, select_keys(None), decoding, totals);
+        if decoding == Decoding::InExport {
+            return download_missing().await;
+        }
         let verify = map_stripes(layout, select_keys(Some(false)), |key| {
             let read = self.read_cached(layout, key);
             async move { Ok(read.await.is_some()) }

@@ -104,6 +104,18 @@ impl Site {
             .await
     }
 
+    /// Like [`Self::wait_and_sync`] and then [`Self::export`] of the synced stripes, but it reads each stripe only once.
+    /// If the cache was damaged, `sink` receives every stripe again, possibly of a later version.
+    pub async fn sync_and_export(
+        &self,
+        minimum: Version,
+        experts: Option<&BTreeSet<ExpertIndex>>,
+        sink: Arc<dyn StripeSink>,
+    ) -> Result<SyncOutcome> {
+        let maintain = |round| self.submitter.maintain_spool_best_effort(round);
+        self.downloader.sync_and_export(minimum, experts, sink, maintain).await
+    }
+
     /// Adds `experts` to the synced version, which must be `version`, even if later versions are published. Fails
     /// with [`moefed_protocol::ErrorCode::Released`] once the cluster no longer retains it.
     pub async fn fetch_experts(&self, version: Version, experts: &BTreeSet<ExpertIndex>) -> Result<SyncOutcome> {

@@ -1,7 +1,7 @@
 //! Fetches stripes into the cache. Small quantized ones that have the same first replica share a request.
 //!
-//! A stripe enters the cache only after its hash has been verified, except with [`Decoding::OnUse`]. One that fails is
-//! requested again, alone and whole.
+//! A stripe enters the cache only after its hash has been verified, if the decoding is [`Decoding::AtOnce`]. One that
+//! fails is requested again, alone and whole.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -25,6 +25,8 @@ pub(super) enum Decoding {
     AtOnce,
     /// A quantized stripe is stored as it arrives, unless it must end its chain. Its first read verifies it.
     OnUse,
+    /// Like `OnUse`, and no file of an earlier process is verified either. The caller reads every stripe next.
+    InExport,
 }
 
 impl Downloader {
@@ -64,7 +66,7 @@ impl Downloader {
     ) -> Result<Vec<u64>> {
         let mut requests = Vec::new();
         for key in keys {
-            requests.push(self.build_stripe_request(layout, *key).await);
+            requests.push(self.build_stripe_request(layout, *key, decoding).await);
         }
         let responses = fetch_batch(&self.connection, version, &requests).await?;
         let store = |(request, encoded)| self.store_response(layout, version, request, encoded, decoding, drop);
@@ -79,15 +81,21 @@ impl Downloader {
         version: Version,
         key: StripeKey,
     ) -> Result<Vec<f32>> {
-        let request = self.build_stripe_request(layout, key).await;
+        let request = self.build_stripe_request(layout, key, Decoding::AtOnce).await;
         let encoded = key.fetch_encoded(&self.connection, version, request.held).await?;
         Ok(self.store_response(layout, version, request, encoded, Decoding::AtOnce, |weights| weights).await?.0)
     }
 
-    async fn build_stripe_request(&self, layout: &Arc<ModelLayout>, key: StripeKey) -> StripeRequest {
+    async fn build_stripe_request(
+        &self,
+        layout: &Arc<ModelLayout>,
+        key: StripeKey,
+        decoding: Decoding,
+    ) -> StripeRequest {
         let mut held = self.cache.find_held(key);
         // A killed process can leave a partial file, and a difference against it would have to be downloaded again.
         if let Some(held_key) = held
+            && decoding != Decoding::InExport
             && self.cache.get_verification(held_key) == Some(false)
             && self.read_cached(layout, held_key).await.is_none()
         {
@@ -114,7 +122,7 @@ impl Downloader {
             let store = move || {
                 let (checksum, frame) = key.parse_response(&layout, &encoded)?;
                 let held = held.filter(|_| moefed_codec::requires_base(frame));
-                if decoding == Decoding::OnUse && cache.try_write_encoded(key, checksum, frame, held)? {
+                if decoding != Decoding::AtOnce && cache.try_write_encoded(key, checksum, frame, held)? {
                     return Ok(consume(Vec::new()));
                 }
                 let held_weights = held.and_then(|held| cache.read_stripe(&layout, held));

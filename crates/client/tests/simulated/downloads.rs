@@ -1,11 +1,14 @@
 //! Downloads are selective and incremental, and never mix versions or move backwards.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use moefed_client::{ClientError, list_model_stripes};
 use moefed_protocol::api::WeightsFormat;
 use moefed_protocol::{ErrorCode, ExpertIndex, StripeIndex, Version};
 use moefed_test_cluster::Fault;
+use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use crate::workload::{EXPERT_COUNT, STRIPES_PER_EXPERT, publish_round, run_with_cluster, select_experts};
@@ -215,4 +218,46 @@ fn weights_that_do_not_match_their_hash_are_never_cached() {
         site.sync(None).await.unwrap();
         cluster.verify_weights(&site, 0, None).await;
     });
+}
+
+#[test]
+fn sync_and_export_gives_the_values_of_a_new_site_and_replaces_damaged_files() {
+    for format in [WeightsFormat::F32, WeightsFormat::Quantized] {
+        run_with_cluster(async |cluster| {
+            let mut north = cluster.create_site("north");
+            north.options.weights_format = format;
+            let mut site = north.open().await;
+            site.sync(None).await.unwrap();
+            for version in (1..9).map(Version) {
+                publish_round(&cluster, 1..EXPERT_COUNT).await;
+                site = north.reopen(site).await;
+                let is_damaged = version.0 % 4 == 2;
+                if is_damaged {
+                    north.list_files("cache-1").iter().for_each(|path| north.damage_file(path));
+                }
+                north.link.take_requests();
+                let exported = Arc::new(Mutex::new(BTreeMap::new()));
+                let sink_stripes = exported.clone();
+                let sink = move |stripe: StripeIndex, weights: &[f32]| {
+                    sink_stripes.lock().insert(stripe, weights.to_vec());
+                    Ok(())
+                };
+                let outcome = site.sync_and_export(version, None, Arc::new(sink)).await.unwrap();
+                assert_eq!(
+                    (outcome.version, outcome.downloaded_experts.contains(&ExpertIndex(0))),
+                    (version, is_damaged)
+                );
+                let requests = north.link.take_requests();
+                assert_eq!(requests.iter().any(|it| it.contains("/weights") && !it.contains("held=")), is_damaged);
+
+                let exported = std::mem::take(&mut *exported.lock());
+                assert_eq!(exported.len(), STRIPE_COUNT);
+                let new_site = cluster.create_site("south").open().await;
+                new_site.sync_in_format(version, None, format).await.unwrap();
+                for (stripe, weights) in exported {
+                    assert!(weights == new_site.read_stripe(version, stripe).await.unwrap(), "{version}, {stripe}");
+                }
+            }
+        });
+    }
 }

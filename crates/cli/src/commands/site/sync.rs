@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::Result;
 use moefed_checkpoint::{ExportDtype, ExportOptions};
-use moefed_client::{ClientError, ClientOptions, list_model_stripes};
+use moefed_client::{ClientError, ClientOptions, StripeSink, list_model_stripes};
 use moefed_protocol::api::WeightsFormat;
 use moefed_protocol::privacy::PrivacyMode;
 use moefed_protocol::{ExpertIndex, Version};
@@ -51,12 +52,23 @@ fn parse_experts(list: &str) -> Result<BTreeSet<ExpertIndex>, String> {
 impl SyncCommand {
     pub async fn run(self, context: &Context) -> Result<ExitStatus> {
         let weights_format = if self.bf16 { WeightsFormat::Bf16 } else { self.weights_format };
+        let dtype = if self.dtype == ExportDtype::Original { ExportDtype::ExactStatistics } else { self.dtype };
         let open_and_sync = async || -> Result<_> {
             let site = self.options.connect(ClientOptions { weights_format, ..create_client_options(context) }).await?;
             // The cluster sees the downloads, and a choice of experts could reveal the patients.
             let is_differential = site.get_privacy_config().get_mode() == PrivacyMode::Differential;
             let downloaded_experts = self.experts.as_ref().filter(|_| !is_differential);
-            Ok((site.wait_and_sync(self.min_version.unwrap_or_default(), downloaded_experts).await?, site))
+            let layout = site.get_layout().await?;
+            let exported_stripes = BTreeSet::from_iter(list_model_stripes(&layout, self.experts.as_ref()));
+            let sync_and_export = async |sink: Arc<dyn StripeSink>| {
+                let write_if_exported = move |stripe, weights: &[f32]| {
+                    if exported_stripes.contains(&stripe) { sink.write_stripe(stripe, weights) } else { Ok(()) }
+                };
+                let minimum = self.min_version.unwrap_or_default();
+                site.sync_and_export(minimum, downloaded_experts, Arc::new(write_if_exported)).await
+            };
+            let options = ExportOptions { experts: self.experts.clone(), dtype };
+            Ok((write_model(&self.output, &layout, options, sync_and_export).await?, site))
         };
         let (outcome, site) = match open_and_sync().await {
             // A wait for a version of the previous study must not end with another model.
@@ -68,12 +80,6 @@ impl SyncCommand {
             }
             result => result?,
         };
-        let layout = site.get_layout().await?;
-        let stripes = list_model_stripes(&layout, self.experts.as_ref());
-        let dtype = if self.dtype == ExportDtype::Original { ExportDtype::ExactStatistics } else { self.dtype };
-        let options = ExportOptions { experts: self.experts, dtype };
-        write_model(&self.output, &layout, options, async |sink| site.export(outcome.version, stripes, sink).await)
-            .await?;
         let round = site.get_last_round().expect("a sync reads the round");
         let (mut result, mut instructions) = (json!(outcome), String::new());
         for name in ["training_config", "reserved_experts", "excluded_experts"] {
