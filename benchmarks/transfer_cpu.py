@@ -1,14 +1,20 @@
-"""Prints a site's CPU cost of syncing changed experts and of submitting them, for each interface and encoding.
+"""Prints the client's CPU cost of a site's sync and submission in each interface, and of export, audit and backup.
 
-Rates are GB of f32 per CPU-second of the site's process, with hashing, files and TLS. Run with MOEFED_BINARY set.
+Usage: MOEFED_BINARY=PATH python benchmarks/transfer_cpu.py [EXPERT_BYTES...]
+
+Rates are GB of the model's f32 weights per CPU-second, with hashing, files and TLS. The audit has six submissions.
 """
 
 import json
 import resource
+import shutil
 import statistics
 import subprocess
+import sys
 import tempfile
+from collections import defaultdict
 from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 import torch
@@ -18,7 +24,7 @@ import moefed
 import moefed.torch
 from moefed.testing import LocalCluster, find_binary
 
-EXPERT_COUNTS = {50_000: 40, 1_000_000: 40, 40_000_000: 4}
+EXPERT_COUNTS = {50_000: 40, 1_000_000: 40, 40_000_000: 2}
 """By the bytes of an expert."""
 ENCODINGS: dict[moefed.Encoding, moefed.WeightsFormat] = {"lossless": "f32", "quantized": "quantized"}
 ROUND_COUNT = 5
@@ -82,30 +88,45 @@ def get_cpu_seconds() -> float:
     return sum(usage.ru_utime + usage.ru_stime for usage in usages)
 
 
+@contextmanager
+def record_cpu_seconds(samples: list[float]) -> Iterator[None]:
+    started_at = get_cpu_seconds()
+    yield
+    samples.append(get_cpu_seconds() - started_at)
+
+
 def measure_workload(workload: Workload) -> None:
     interfaces = {"CLI": workload.iterate_cli, "NumPy": workload.iterate_numpy, "PyTorch": workload.iterate_torch}
     cases = [(interface, encoding) for interface in interfaces for encoding in ENCODINGS]
     directory, gigabytes = workload.directory, workload.expert_bytes * len(workload.tokens) / 1e9
-    rates: dict[str, list[float]] = {}
+    operator_commands = {
+        "model export": [f"--output={directory / 'export.safetensors'}"],
+        "audit": [],
+        "backup create": ["--full", str(directory / "backup")],
+    }
+    samples = defaultdict[str, list[float]](list)
     model_path = directory / "model.safetensors"
     with LocalCluster(directory / "cluster", model_path, site_count=len(cases), options=["--public-data"]) as cluster:
         sites = [interfaces[case[0]](cluster.get_site_config(index), case[1]) for index, case in enumerate(cases)]
         for _ in range(ROUND_COUNT):
             for (interface, encoding), site in zip(cases, sites, strict=True):
                 for operation in ("sync", "submit"):
-                    started_at = get_cpu_seconds()
-                    next(site)
-                    rate = gigabytes / (get_cpu_seconds() - started_at)
-                    rates.setdefault(f"{interface} {operation} {encoding}", []).append(rate)
+                    with record_cpu_seconds(samples[f"{interface} {operation} {encoding}"]):
+                        next(site)
             cluster.close_round()
-    for name, values in sorted(rates.items()):
-        values = values[WARMUP_ROUND_COUNT:]
-        summary = f"{statistics.median(values):.2f} ({min(values):.2f} to {max(values):.2f})"
+            for name, arguments in operator_commands.items():
+                with record_cpu_seconds(samples[name]):
+                    cluster.run_command(*name.split(), *arguments)
+            shutil.rmtree(directory / "backup")
+    for name, seconds in sorted(samples.items()):
+        seconds = seconds[WARMUP_ROUND_COUNT:]
+        median = statistics.median(seconds)
+        summary = f"{gigabytes / median:.2f} GB/s, {median:.3f} s ({min(seconds):.3f} to {max(seconds):.3f})"
         print(f"{workload.expert_bytes:>10,} {name:<26} {summary}", flush=True)
 
 
 if __name__ == "__main__":
     torch.set_num_threads(1)
-    for size_bytes in EXPERT_COUNTS:
+    for size_bytes in [*map(int, sys.argv[1:])] or EXPERT_COUNTS:
         with tempfile.TemporaryDirectory() as temporary_directory:
             measure_workload(Workload(size_bytes, Path(temporary_directory)))
