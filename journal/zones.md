@@ -53,9 +53,20 @@ A failure can delay only a site that has not heard of it. So every response name
 | The leader pauses | 1.03, 0.71; 2.6, 2.3 | 0.57, 0.71; 2.4, 2.5 | 0, 0.05; 1.18, 1.79 |
 | No fault in the same run | 0.52 | 1.09 | 0.25, 0.70 |
 
-At 70 ms a single fault still gave 1.8 to 3.9 s against 1.6 without one, and 2.9 to 4.8 s before. The fault follows the fifteenth acknowledgement, which at that distance is within
-a second of the deadline, so the close must wait for sites that may be stuck. After that run, the wait for absent sites was removed for a node that refuses connections.
-A silent node costs the 0.6 s of its detection and the repeated request's round trips, and a silent leader also the election.
+The close no longer waits for absent sites beside a node that refuses connections either. With that, and two faults of each kind in one run:
+
+| p99 overhead in s; the close's wait | No fault | Leader | Follower |
+|---|---|---|---|
+| Cut off, 0 ms, before | 0.83 | 2.8, 2.4; 1.0, 0.65 | 2.1, 1.6; 0.67, 0.54 |
+| Cut off, 0 ms | 0.53, 0.63 | 1.2, 1.3; 0.05, 0 | 1.3, 1.2; 0 |
+| Killed, 70 ms, before | 1.7 | 4.2, 4.8; 1.2, 1.5 | 2.9, 3.6; 0.8, 1.5 |
+| Killed, 70 ms | 1.2 | 1.6, 1.5; 0 | 1.9, 2.1; 0 |
+| SIGTERM, 70 ms | 1.1, 1.4 | 1.4, 1.6; 0 | 1.5, 1.8; 0 |
+| Paused, 70 ms, before | 1.7 | 4.8, 4.8; 1.6, 1.7 | 4.7, 4.1; 1.5, 1.5 |
+| **Paused, 70 ms: the target of 1 s more is missed** | 1.2 | 2.8, 3.3; 0.7, 1.0 | 2.6, 2.6; 0.5, 0.6 |
+
+A pause costs the sites at that node 0.9 s: the probe, and then the request in another zone. The fault follows the fifteenth acknowledgement, which at that distance is about
+a second before the deadline, so the close must also wait for sites that may be stuck, and everyone pays for that wait.
 
 - **Wrong guess:** that a failure from an earlier round needs no wait at all. A new process that began 0.5 s before the deadline spent 0.6 s on the silent node, and was deferred.
   After a second without any response, a client now asks a second node which are down. A full probe instead delayed the next real one, and failed two tests.
