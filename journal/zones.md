@@ -73,6 +73,9 @@ a second before the deadline, so the close must also wait for sites that may be 
 - A commit at a silent node is repeated once its probe is 100 ms overdue, before the node counts as down.
 - Thresholds add a multiple of the least round trip of the last ten minutes. With one region at 30 Mbps, both of its nodes are now named as slow, against 0 or 1 before.
   That run still had 4 elections and 40 reports of a down node.
+- With 150 sites and the kernel's TCP at 70 ms, 565a8f95 delayed 4 of 6 closes without a fault, and this build none of 24 in five runs. **Unexplained:** two of those runs
+  had 5 and 6 false reports of a down node, and the one run of 565a8f95 had none. The harness's packet router during the first sync is the suspect, which was not confirmed.
+- 400 new seeds of `--punctuality` pass. They have no distance between the nodes.
 
 ## A long link between nodes
 
@@ -125,3 +128,5 @@ On separate machines at 1998d58d (400 sites, six nodes, three regions), the uplo
 they had returned. Those two rounds were then unsaturated, so it fell to 2 s just as a zone failed, and that close waited 10.5 s. The plan from before a failure of at least 6 s now
 returns with the nodes. Only a unit test covers that. **Open:** the window falls to a quarter after two unsaturated rounds although the same bytes saturated the cluster before,
 and the first round of a failure keeps the plan of all nodes. In that run, with five nodes paused at some time, 5.4% of the uploads were repeated; their causes were not separated.
+565a8f95 repeated 15% on the same machines. Its healthy rounds had a p99 overhead of 14.6 and 14.2 s, against 14.6 and 12.8 s, and its closes waited less: 0 and 1.3 s against 2.5 and 1.8 s,
+with a window of 10 to 11 s against 8.
