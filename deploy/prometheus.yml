@@ -19,3 +19,4 @@ scrape_configs:
           - node-2.meridale.example:7443
           - node-3.meridale.example:7443
           - node-4.meridale.example:7443
+          - node-5.meridale.example:7443

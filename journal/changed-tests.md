@@ -59,7 +59,7 @@ seven were edited.
 | `determinism`: `PauseBeforeProposal` | Waited for a request that only feature level 1 sent, and now waits for its successor. The fixed seeds therefore draw other schedules |
 | `ledger`: `random_commands.rs` | Has further operations, so its seeds draw other commands. The ledger's invariants are checked after each |
 | OA3, OA4, OF1b, OK2b, TA7b | Expected failures that must now pass |
-| The other expected failures | Strict, except TA3b, C2b and XB6 |
+| The other expected failures | Strict, except C2b and XB6. TA3b and PD3 are fixed, and their assertions are unchanged |
 | P1x | Also fails if a step sends no expert. Like the other tests of `test_counts.py`, it has unseeded noise, and its failure rate was not measured here |
 
 ## Changed after that review

@@ -1,4 +1,4 @@
-# PD3: a node that receives ledger entries, but no chunk, is never replaced (open)
+# PD3: a node that receives ledger entries, but no chunk, is never replaced
 
 - **Found by:** A model, as tester. It is another trigger of TA5, and commit 47c48929 has it too.
 - **Promise:** CORE-13.
@@ -6,5 +6,5 @@
   10 stripes. The status says that it stores chunks late.
 - **Cause:** By reading, `record_report` in crates/server/src/controller/node_health.rs counts only a lag in the ledger, whose entries fit.
 - **Script:** tests/known_bugs/nodes/running_node_without_chunks_keeps_stripes.py.
-- **Open:** No code was changed. Failing a node whose missing blobs do not decrease would also fail the nodes whose sources are slow or
-  unreadable. Such a node also lacks nothing once its stripes have left, so it would return at once. A fix needs a probe with a large payload.
+- **Fix:** The [test of the data path](../node-health.md). Failing a node whose missing blobs do not decrease would also fail the nodes whose
+  sources are slow or unreadable. Such a node also lacks nothing once its stripes have left, so it would return at once.

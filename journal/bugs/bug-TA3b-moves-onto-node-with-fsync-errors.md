@@ -3,5 +3,5 @@
 - **Found by** a model, while fixing TA3.
 - **Symptom.** The node's `stripe_count` is at times above 0. Those stripes keep three other replicas.
 - **Cause.** The node stays up while it has nothing to write, which ends its failure. The next move then stops it again.
-- **Fix.** None was tried. A test write at each start could report the fault before a move begins, but it changes the start of every node.
-- **Test.** Case TA3b, which is the finder's script of TA3 with its fault and limits unchanged. It depends on timing, and mostly passes.
+- **Fix.** A failed node returns only after it has passed the [test of the data path](../node-health.md), which includes an fsync.
+- **Test.** Case TA3b, which is the finder's script of TA3 with its fault and limits unchanged. It depended on timing, and mostly passed before the fix too.

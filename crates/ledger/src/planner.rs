@@ -2,28 +2,27 @@
 //! see journal/placement.md and journal/ingest-scaling.md.
 //!
 //! A plan changes at most one replica of a stripe. Every optional move lowers the number of replicas that share a
-//! zone or, failing that, the sum of each node's stripe_count^2 / capacity, so repeated planning ends. No move
-//! exceeds the incoming node's declared storage, and a node without space for its stripes gives some away.
+//! zone, or comes from [`Balancer`], so repeated planning ends. No move exceeds the incoming node's declared storage,
+//! and a node without space for its stripes gives some away.
 
+mod balancer;
 mod budget;
 mod substitutes;
 
-use std::cmp::{Ordering, Reverse};
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use moefed_protocol::limits::REPLICA_COUNT;
 use moefed_protocol::placement::ReplicaMove;
-use moefed_protocol::{Capacity, ModelLayout, NodeId, Placement, StripeIndex, StripePlacement};
+use moefed_protocol::{Capacity, FeatureLevel, ModelLayout, NodeId, Placement, StripeIndex, StripePlacement};
 use serde::{Deserialize, Serialize};
 
+use self::balancer::Balancer;
 use self::budget::{MoveNeed, StorageBudget};
 pub use self::substitutes::{Substitution, SubstitutionPlan};
-use crate::placement::count_zone_peers;
+use crate::placement::{count_zone_peers, get_stripe_load};
 use crate::{Ledger, NodeRecord};
-
-/// The fixed-point unit of relative loads.
-const LOAD_SCALE: i64 = 1 << 32;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MovePlan {
@@ -37,6 +36,7 @@ pub struct MovePlan {
 /// A copy of what planning reads, so that it does not run under the ledger's lock.
 #[derive(Clone, Debug)]
 pub struct Planner {
+    feature_level: FeatureLevel,
     layout: Arc<ModelLayout>,
     placement: Placement,
     nodes: BTreeMap<NodeId, NodeRecord>,
@@ -48,7 +48,7 @@ pub struct Planner {
     budget: StorageBudget,
 }
 
-/// The number of stripes that each node holds among some stripes, once all their moves complete.
+/// The number of stripes that each node holds once all moves complete.
 struct Loads<'a> {
     stripe_counts: BTreeMap<NodeId, i64>,
     capacities: &'a BTreeMap<NodeId, Capacity>,
@@ -57,15 +57,11 @@ struct Loads<'a> {
 impl<'a> Loads<'a> {
     fn count_stripes(stripes: &[StripePlacement], capacities: &'a BTreeMap<NodeId, Capacity>) -> Self {
         let mut loads = Self { stripe_counts: BTreeMap::new(), capacities };
-        loads.add_stripes(stripes);
-        loads
-    }
-
-    fn add_stripes(&mut self, stripes: &[StripePlacement]) {
         for stripe in stripes {
-            stripe.replicas.iter().for_each(|node| *self.stripe_counts.entry(*node).or_default() += 1);
-            stripe.replica_move.into_iter().for_each(|replica_move| self.apply_move(replica_move));
+            stripe.replicas.iter().for_each(|node| *loads.stripe_counts.entry(*node).or_default() += 1);
+            stripe.replica_move.into_iter().for_each(|replica_move| loads.apply_move(replica_move));
         }
+        loads
     }
 
     fn apply_move(&mut self, ReplicaMove { outgoing, incoming }: ReplicaMove) {
@@ -77,26 +73,13 @@ impl<'a> Loads<'a> {
     fn get_relative_load(&self, node: NodeId, added_half_count: i64) -> i64 {
         let half_count = 2 * self.stripe_counts.get(&node).copied().unwrap_or(0) + added_half_count;
         let capacity = self.capacities.get(&node).copied().unwrap_or_default();
-        half_count * (LOAD_SCALE / i64::from(capacity.get_percent()))
+        half_count * get_stripe_load(capacity)
     }
 
     /// Returns by how much the outgoing node's relative load exceeds the incoming one's.
     fn get_difference(&self, ReplicaMove { outgoing, incoming }: ReplicaMove) -> i64 {
         self.get_relative_load(outgoing, 0) - self.get_relative_load(incoming, 0)
     }
-
-    /// Returns whether the move lowers the sum of stripe_count^2 / capacity, which is least for proportional loads.
-    fn is_more_even_after(&self, ReplicaMove { outgoing, incoming }: ReplicaMove) -> bool {
-        self.get_relative_load(outgoing, -1) > self.get_relative_load(incoming, 1)
-    }
-}
-
-/// The loads that decide the moves of one shard group's stripes.
-struct GroupContext<'a> {
-    group_loads: Loads<'a>,
-    /// Of this group and those before it.
-    prefix_loads: Loads<'a>,
-    total_loads: Loads<'a>,
 }
 
 impl Planner {
@@ -107,6 +90,7 @@ impl Planner {
         let (replaceable_nodes, unreachable_sources, recently_unlinked_nodes) = Default::default();
         let budget = StorageBudget::new(ledger);
         Some(Self {
+            feature_level: ledger.feature_level,
             layout,
             placement,
             nodes,
@@ -135,31 +119,26 @@ impl Planner {
 
     pub fn plan_moves(&self) -> MovePlan {
         let (mut changes, mut budget) = (Vec::new(), self.budget.clone());
-        let count_stripes = |stripes| Loads::count_stripes(stripes, &self.capacities);
-        let mut context = GroupContext {
-            group_loads: count_stripes(&[]),
-            prefix_loads: count_stripes(&[]),
-            total_loads: count_stripes(&self.placement.stripes),
+        let mut loads = Loads::count_stripes(&self.placement.stripes, &self.capacities);
+        let is_healthy = |node: &NodeId| {
+            self.nodes[node].is_eligible() && self.is_up(*node) && !budget.is_filling(*node) && !budget.is_full(*node)
         };
-        let stripes: Vec<_> = self.layout.iterate_stripes().collect();
-        let get_group = |stripe: &StripeIndex| self.layout.get_stripe(*stripe).group;
-        for group_stripes in stripes.chunk_by(|left, right| get_group(left) == get_group(right)) {
-            let placements = &self.placement.stripes[group_stripes[0].to_usize()..][..group_stripes.len()];
-            context.group_loads = count_stripes(placements);
-            context.prefix_loads.add_stripes(placements);
-            for (index, stripe) in group_stripes.iter().zip(placements) {
-                if let Some(ReplicaMove { incoming, .. }) = stripe.replica_move {
-                    let is_aborted = budget.abort_move_without_space(*index, incoming) || self.is_move_obsolete(stripe);
-                    changes.extend(is_aborted.then_some((*index, None)));
-                } else if let Some(replica_move) = self.choose_move(*index, &context, &budget)
-                    && self.keeps_majority(stripe, replica_move)
-                {
-                    budget.record_move(*index, replica_move);
-                    for loads in [&mut context.group_loads, &mut context.prefix_loads, &mut context.total_loads] {
-                        loads.apply_move(replica_move);
-                    }
-                    changes.push((*index, Some(replica_move)));
-                }
+        let healthy_nodes = BTreeSet::from_iter(self.nodes.keys().copied().filter(is_healthy));
+        let mut settled_sets = BTreeMap::new();
+        for ((index, stripe), suggestion) in self.placement.iterate_stripes().zip(Balancer::suggest_moves(self)) {
+            let is_settled = *settled_sets.entry(&stripe.replicas).or_insert_with(|| {
+                stripe.replicas.iter().all(|node| healthy_nodes.contains(node)) && self.has_distinct_zones(stripe)
+            });
+            if let Some(ReplicaMove { incoming, .. }) = stripe.replica_move {
+                let is_aborted = budget.abort_move_without_space(index, incoming) || self.is_move_obsolete(stripe);
+                changes.extend(is_aborted.then_some((index, None)));
+            } else if (suggestion.is_some() || !is_settled)
+                && let Some(replica_move) = self.choose_move(index, suggestion, &loads, &budget)
+                && self.keeps_majority(stripe, replica_move)
+            {
+                budget.record_move(index, replica_move);
+                loads.apply_move(replica_move);
+                changes.push((index, Some(replica_move)));
             }
         }
         MovePlan { placement_epoch: self.placement.epoch, changes }
@@ -249,25 +228,22 @@ impl Planner {
         self.nodes.keys().copied().filter(is_candidate).map(count_conflicts).min().filter(|_| !is_urgent)
     }
 
-    /// Compares the node's relative load with the mean of its zone, weighted by capacity. A node that holds every stripe
-    /// can take no more, so it does not lower that mean.
-    fn compare_with_zone(&self, node: NodeId, loads: &Loads) -> Ordering {
-        let zone = &self.nodes[&node].spec.zone;
-        let is_zone_peer = |other: &(&NodeId, &Capacity)| {
-            self.nodes.get(other.0).is_some_and(|record| record.is_eligible() && record.spec.zone == *zone)
-        };
-        let get_excess = |(other, capacity): (&NodeId, &Capacity)| {
-            let difference = loads.get_difference(ReplicaMove { outgoing: node, incoming: *other });
-            let is_full = loads.stripe_counts.get(other) == Some(&(self.placement.stripes.len() as i64));
-            i128::from(if is_full { difference.min(0) } else { difference }) * i128::from(capacity.get_percent())
-        };
-        self.capacities.iter().filter(is_zone_peer).map(get_excess).sum::<i128>().cmp(&0)
+    /// Returns whether the stripe has all its replicas, each in another zone.
+    fn has_distinct_zones(&self, stripe: &StripePlacement) -> bool {
+        let specs = stripe.replicas.iter().map(|node| &self.nodes[node].spec);
+        stripe.replicas.len() == REPLICA_COUNT && specs.clone().all(|spec| count_zone_peers(spec, specs.clone()) <= 1)
     }
 
-    fn choose_move(&self, index: StripeIndex, context: &GroupContext, budget: &StorageBudget) -> Option<ReplicaMove> {
+    /// A required move follows the balancer's `suggestion` if it can, and otherwise evens the `loads`.
+    fn choose_move(
+        &self,
+        index: StripeIndex,
+        suggestion: Option<ReplicaMove>,
+        loads: &Loads,
+        budget: &StorageBudget,
+    ) -> Option<ReplicaMove> {
         let stripe = self.placement.get_stripe(index);
         let has_space = |node: NodeId, need| budget.can_hold_stripe(node, index, need);
-        let GroupContext { group_loads, prefix_loads, total_loads } = context;
         let is_target = |node: &NodeId| {
             self.nodes[node].is_eligible()
                 && self.is_up(*node)
@@ -277,15 +253,16 @@ impl Planner {
         let targets = self.nodes.keys().copied().filter(is_target);
         let create_moves = |outgoing: NodeId| targets.clone().map(move |incoming| ReplicaMove { outgoing, incoming });
         let get_rank = |replica_move: &ReplicaMove| {
-            let differences = (group_loads.get_difference(*replica_move), total_loads.get_difference(*replica_move));
-            let is_substitute = stripe.is_held_by(replica_move.incoming);
-            (self.count_added_zone_conflicts(stripe, *replica_move), !is_substitute, Reverse(differences))
+            let (is_substitute, is_suggested) =
+                (stripe.is_held_by(replica_move.incoming), suggestion == Some(*replica_move));
+            let preference = (is_substitute, is_suggested, loads.get_difference(*replica_move));
+            (self.count_added_zone_conflicts(stripe, *replica_move), Reverse(preference))
         };
         if stripe.replicas.len() < REPLICA_COUNT
             && let Some(incoming) = targets
                 .clone()
                 .filter(|node| has_space(*node, MoveNeed::Required))
-                .min_by_key(|node| total_loads.get_relative_load(*node, 1))
+                .min_by_key(|node| loads.get_relative_load(*node, 1))
         {
             return Some(ReplicaMove { outgoing: incoming, incoming });
         }
@@ -337,22 +314,14 @@ impl Planner {
         if unloading_move.is_some() || !ineligible_replicas.is_empty() {
             return unloading_move;
         }
-        // Any expert may become hot. So balancing moves a stripe only to a node with relatively fewer of that expert's,
-        // and evens every prefix of the groups, which spreads the moves over all experts.
-        let is_improvement = |replica_move: &ReplicaMove| {
-            let (added_conflicts, _, Reverse((group_difference, _))) = get_rank(replica_move);
-            let is_balancing = added_conflicts == 0
-                && group_difference > 0
-                && [prefix_loads, total_loads].iter().all(|loads| loads.is_more_even_after(*replica_move))
-                && self.compare_with_zone(replica_move.outgoing, total_loads).is_ge()
-                && self.compare_with_zone(replica_move.incoming, total_loads).is_le();
-            added_conflicts < 0 || is_balancing
+        let separating_moves = match self.has_distinct_zones(stripe) {
+            true => Vec::new(),
+            false => list_moves(&stripe.replicas, Some(-1)),
         };
-        let moves = stripe.replicas.iter().copied().flat_map(create_moves).filter(is_improvement);
-        let get_need = |replica_move| match self.count_added_zone_conflicts(stripe, replica_move) {
-            0 => MoveNeed::Optional,
-            _ => MoveNeed::Required,
-        };
-        moves.filter(|replica_move| has_space(replica_move.incoming, get_need(*replica_move))).min_by_key(get_rank)
+        choose_best(&separating_moves, MoveNeed::Required).or(suggestion.filter(|replica_move| {
+            is_target(&replica_move.incoming)
+                && self.count_added_zone_conflicts(stripe, *replica_move) <= 0
+                && has_space(replica_move.incoming, MoveNeed::Optional)
+        }))
     }
 }

@@ -240,7 +240,8 @@ impl Ledger {
             ledger.insert_node(node.clone())?;
         }
         ledger.choose_voters();
-        ledger.placement = compute_initial_placement(ledger.nodes.values().map(|node| &node.spec), stripe_count);
+        let nodes = ledger.nodes.values().map(|node| &node.spec);
+        ledger.placement = compute_initial_placement(nodes, stripe_count, feature_level);
         genesis.previous_study.iter().try_for_each(|previous| ledger.continue_after_study(previous))?;
         ledger.timelines.random_ids.extend(genesis.timeline.map(|id| (ledger.first_version, id)));
         Ok(ledger)

@@ -16,6 +16,7 @@ mod node_files;
 mod node_process;
 mod ports;
 pub mod site_list;
+mod zone_balance;
 
 pub use bootstrap::Bootstrap;
 pub use child_guard::ChildGuard;
@@ -25,6 +26,7 @@ pub use description::Description;
 pub use local_cluster::{LocalCluster, LocalClusterOptions};
 pub use node_process::NodeProcess;
 pub use ports::PortReservation;
+pub use zone_balance::describe_zone_imbalance;
 
 /// An error in a file or an argument that the operator wrote.
 #[derive(Debug, thiserror::Error)]

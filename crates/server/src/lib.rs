@@ -12,6 +12,7 @@ mod cluster_view;
 mod connection_limit;
 mod controller;
 mod dashboard;
+mod data_path;
 mod digest;
 mod divergence;
 mod error;

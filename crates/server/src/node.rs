@@ -12,6 +12,7 @@ use moefed_rpc::Rpc;
 use crate::admission::Admission;
 use crate::certificates::KnownExpiries;
 use crate::cluster_view::ViewTracker;
+use crate::data_path::DataPathMonitor;
 use crate::expert_advice::RecentRounds;
 use crate::hold_requests::HoldRequests;
 use crate::idle_sites::RecentSyncs;
@@ -45,6 +46,7 @@ pub(crate) struct Components {
     pub metrics: RequestMetrics,
     pub known_expiries: KnownExpiries,
     pub shutdown: Shutdown,
+    pub data_path: DataPathMonitor,
     /// The start of [`crate::probes::NodeReport::write_blocked_duration`].
     pub write_blocked_since: parking_lot::Mutex<Option<tokio::time::Instant>>,
 }

@@ -16,6 +16,7 @@ use moefed_protocol::config::REMOVED_NODES_FILE;
 use moefed_protocol::{ApiError, ErrorCode, NodeSpec};
 use moefed_rpc::build_response;
 
+use crate::data_path::{ECHO_TEST_CHUNK, REQUEST_TEST_CHUNK, exchange_test_chunk};
 use crate::hold_grants::{GRANT_HOLD, grant_hold};
 use crate::idle_sites::{LIST_IDLE_SITES, list_idle_sites};
 use crate::links::{LIST_LINKS, PING, PING_NODE, list_linked_nodes, ping_node};
@@ -44,6 +45,10 @@ pub(crate) fn register_handlers(context: &NodeContext) {
     rpc.register_handler(LIST_ACTIVE_UPLOADS, context, async |context, ids, _| {
         Ok(context.upload_activity.list_active_uploads(&ids))
     });
+    rpc.register_handler(REQUEST_TEST_CHUNK, context, async |context, node, _| {
+        Ok(exchange_test_chunk(&context, node).await)
+    });
+    rpc.register_handler(ECHO_TEST_CHUNK, context, async |_, payload, _| Ok(payload.body));
     rpc.register_handler(PING, context, async |_, (), _| Ok(()));
 }
 
@@ -71,6 +76,7 @@ async fn execute_request(context: &NodeContext, mut request: Request) -> Result<
     }
     // The check follows the body, because this node may join an incarnation while that arrives.
     context.peer_filter.check_incarnation(parse_incarnation(buffered.headers()))?;
+    context.data_path.record_request(buffered.uri().path(), buffered.body().len());
     Ok(context.rpc.serve_request(buffered).await)
 }
 

@@ -17,6 +17,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::certificates::{CertificateExpiry, read_expiries};
 use crate::cluster_view::ClusterView;
+use crate::data_path::DataPathStatus;
 use crate::digest::StateDigest;
 use crate::fencing::check_not_fenced;
 use crate::load::LoadReport;
@@ -56,6 +57,8 @@ pub(crate) struct NodeReport {
     /// For how long every report of this process has had a failed or a stalled write.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub write_blocked_duration: Option<Duration>,
+    #[serde(default)]
+    pub data_path: DataPathStatus,
     /// The versions that accounts have recently asked this node to retain.
     #[serde(default)]
     pub account_holds: Vec<crate::hold_requests::Hold>,
@@ -189,6 +192,7 @@ pub(crate) fn build_report(context: &NodeContext) -> NodeReport {
     let mut report = NodeReport {
         disk,
         write_blocked_duration: None,
+        data_path: context.ledger.read(|ledger| context.data_path.get_status(ledger)),
         account_holds: context.hold_requests.list_recent_holds(),
         shard,
         consensus,

@@ -11,6 +11,7 @@ use moefed_protocol::{ModelLayout, NodeId, StripeIndex, StripePlacement, Version
 
 use crate::cluster_view::ClusterView;
 use crate::connection_limit::describe_exceeded_limit;
+use crate::data_path::DataPathStatus;
 use crate::probes::{NodeProbes, Probe};
 
 const MAX_LISTED_COUNT: usize = 12;
@@ -277,6 +278,11 @@ fn describe_node(name: &str, probe: &Probe, probes: &NodeProbes) -> Vec<String> 
     problems.extend(describe_archive(name, &consensus.archive, probe.has_quorum));
     let disk = &probe.report.disk;
     problems.extend(disk.write_error.iter().map(|error| format!("{name} cannot store chunks or weights: {error}.")));
+    if let DataPathStatus::Failed(error) = &probe.report.data_path
+        && disk.write_error.is_none()
+    {
+        problems.push(format!("{name} cannot receive, store and return a test chunk: {error}."));
+    }
     if disk.publication_deficit_bytes > 0 {
         problems.push(format!(
             "{name} needs {} more bytes of disk space for the weights of the closed round (runbook MoefedDiskLow).",

@@ -104,6 +104,7 @@ impl Node {
             metrics: Default::default(),
             known_expiries: Default::default(),
             shutdown: Default::default(),
+            data_path: Default::default(),
             write_blocked_since: Default::default(),
             admission: Admission::new(&config.resources, &shard.replica.cache),
             shard,
@@ -122,6 +123,7 @@ impl Node {
             spawn_essential(context.shard.clone().check_invariants());
         }
         spawn_essential(crate::round_trips::measure_round_trips(context.clone()));
+        spawn_essential(crate::data_path::run_tests(context.clone()));
         spawn(send_notices(context.clone()));
         spawn(bootstrap_tokens.track_changes(context.clone()));
         spawn(track_restored_version(context.clone()));

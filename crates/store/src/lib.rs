@@ -272,6 +272,14 @@ impl Store {
         self.0.write_error.lock().clone()
     }
 
+    /// Returns an error unless a chunk of `byte_count` bytes can be made durable and read. Calls must not overlap.
+    pub async fn test_disk(&self, byte_count: usize) -> Result<(), StoreError> {
+        if !self.has_space(WritePriority::Cache, byte_count) {
+            return Err(StoreError::DiskFull);
+        }
+        self.0.verify_test_file("chunk-test", byte_count).await
+    }
+
     pub fn has_stalled_write(&self) -> bool {
         self.0.stall_detector.has_stalled_write()
     }

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep_until};
 
-use crate::buffer::{BatchBuffer, allocate_blocks};
+use crate::buffer::{BatchBuffer, allocate_blocks, read_blocks};
 use crate::index::{Index, OpenSegment};
 use crate::key::{BlobClass, BlobKey};
 use crate::locations::Location;
@@ -248,18 +248,29 @@ impl SharedState {
         if self.write_error.lock().is_none() {
             return;
         }
-        let (file_system, path) = (self.file_system.clone(), self.directory.join("write-test"));
         let max_bytes = (self.available_bytes.load(Ordering::Relaxed) / 2).min(BATCH_BYTES as u64);
-        let block_count = self.failed_batch_bytes.load(Ordering::SeqCst).min(max_bytes) as usize / BLOCK_BYTES;
-        let write = move || {
-            let (allocation, blocks) = allocate_blocks(block_count.max(1) * BLOCK_BYTES);
-            let file = file_system.open_direct(&path, OpenMode::Create)?;
-            let result = file.write_all_at(&allocation[blocks], 0).and_then(|()| file.sync());
-            result.and(file_system.remove_file(&path))
-        };
-        if self.stall_detector.monitor_write(run_blocking(write)).await.is_ok() {
+        let byte_count = self.failed_batch_bytes.load(Ordering::SeqCst).min(max_bytes) as usize;
+        if self.verify_test_file("write-test", byte_count).await.is_ok() {
             *self.write_error.lock() = None;
         }
+    }
+
+    /// Writes, syncs, reads and deletes a file of about `byte_count` bytes, in the same way as a segment.
+    pub async fn verify_test_file(&self, name: &str, byte_count: usize) -> Result<(), StoreError> {
+        let (file_system, path) = (self.file_system.clone(), self.directory.join(name));
+        let verify = move || {
+            let (mut allocation, blocks) = allocate_blocks((byte_count / BLOCK_BYTES).max(1) * BLOCK_BYTES);
+            let data = &mut allocation[blocks];
+            data.fill(0xa5);
+            let file = file_system.open_direct(&path, OpenMode::Create)?;
+            let result = file.write_all_at(data, 0).and_then(|()| file.sync()).and_then(|()| {
+                let is_intact = read_blocks(&*file, 0, data.len())? == *data;
+                is_intact.then_some(()).ok_or_else(|| io::Error::other("a read returned other bytes than were written"))
+            });
+            result.and(file_system.remove_file(&path))
+        };
+        let result = self.stall_detector.monitor_write(run_blocking(verify)).await;
+        result.map_err(|error| StoreError::from_io(&self.directory.join(name), error))
     }
 
     fn commit_batch(&self, class: BlobClass, blobs: &[&Blob], buffer: &mut BatchBuffer) -> Result<(), StoreError> {

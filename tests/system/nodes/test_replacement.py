@@ -6,7 +6,7 @@ import signal
 import subprocess
 import time
 
-from system.harness import ApiCluster, expect_failure, measure_wait, run_shell
+from system.harness import ApiCluster, measure_wait, run_shell
 
 CATCH_UP_TEXT = "the ledger has caught up"
 
@@ -188,7 +188,7 @@ def test_dead_nodes_with_only_copies_of_old_blobs_are_replaced():
 
 
 def test_node_that_receives_no_chunks_is_replaced():
-    """Known issue: a running node that receives ledger entries, but no chunk, is never replaced.
+    """Regression: a running node that receives ledger entries, but no chunk, is never replaced.
 
     Packets of over 9,000 bytes to one node's peer port are dropped. Rounds are published for five times
     `replace_node_after`.
@@ -213,11 +213,10 @@ def test_node_that_receives_no_chunks_is_replaced():
         time.sleep(2)
     status = cluster.get_status()
     state = status["nodes"][faulty_node.index]
-    with expect_failure("PD3"):
-        assert state["stripe_count"] <= 0 and not state["is_voter"], (
-            f"at version {version}, {faulty_node.name} has {state['stripe_count']} stripes, and is_voter is "
-            f"{state['is_voter']}; problems: {status['problems']}"
-        )
+    assert state["stripe_count"] <= 0 and not state["is_voter"], (
+        f"at version {version}, {faulty_node.name} has {state['stripe_count']} stripes, and is_voter is "
+        f"{state['is_voter']}; problems: {status['problems']}"
+    )
 
 
 def test_node_that_receives_only_heartbeats_is_replaced():

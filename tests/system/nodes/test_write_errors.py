@@ -4,7 +4,7 @@ import os
 import subprocess
 import time
 
-from system.harness import ApiCluster, create_directory, expect_failure, measure_wait, run_shell
+from system.harness import ApiCluster, create_directory, measure_wait, run_shell
 
 FAULT_SOURCE = r"""
 #define _GNU_SOURCE
@@ -57,7 +57,7 @@ def test_node_whose_large_writes_fail_is_replaced():
 
 
 def test_moves_do_not_repeat_onto_node_with_fsync_errors():
-    """Known issue: moves begin repeatedly onto a node that exits on an fsync error at each write (docs/consensus.md).
+    """Regression: moves begin repeatedly onto a node that exits on an fsync error at each write (docs/consensus.md).
 
     On one node of five, `fdatasync` fails with EIO for each file of over 8 KiB in `store/`, and succeeds for the
     ledger. For 30 s, the node is restarted every 2 s, as by moefed's unit.
@@ -103,11 +103,9 @@ int fdatasync(int descriptor) {
     stripe_count = cluster.get_status()["nodes"][faulty_node.index]["stripe_count"]
     error_count = len(faulty_node.find_log_lines("fsync of"))
     assert error_count > 0, "no fsync failed"
-    with expect_failure("TA3b", strict=False):
-        assert stripe_count <= 0, (
-            f"after {start_count} starts and {error_count} fsync errors, {faulty_node.name} holds"
-            f" {stripe_count} stripes"
-        )
+    assert stripe_count <= 0, (
+        f"after {start_count} starts and {error_count} fsync errors, {faulty_node.name} holds {stripe_count} stripes"
+    )
 
 
 def test_node_with_read_only_store_is_replaced():

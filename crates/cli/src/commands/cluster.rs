@@ -137,6 +137,9 @@ fn provision_cluster(
     {
         tracing::warn!("[settings] has changed, but applies only at `cluster init`: run `moefed settings set`");
     }
+    if let Some(warning) = moefed_provision::describe_zone_imbalance(&description.nodes) {
+        tracing::warn!("{warning}");
+    }
     let (mut deployment, mut report) = LockedDeployment::provision(&directory, description, &[])?;
     deployment.record_description_path(description_path)?;
     // The kits come last, so that the repetition of a failed command applies its `privacy_mode` to them.

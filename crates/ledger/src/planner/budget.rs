@@ -1,6 +1,7 @@
 //! The disk space of each node during one plan. It follows from the ledger's account and the declared storage alone.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use moefed_protocol::placement::ReplicaMove;
 use moefed_protocol::{NodeId, StripeIndex};
@@ -37,7 +38,7 @@ struct NodeBudget {
 #[derive(Clone, Debug)]
 pub(super) struct StorageBudget {
     nodes: BTreeMap<NodeId, NodeBudget>,
-    stripes: Vec<StripeBytes>,
+    stripes: Arc<[StripeBytes]>,
     /// The substitutes and former substitutes, to which a move adds no bytes.
     substitutes: BTreeSet<(StripeIndex, NodeId)>,
 }
@@ -65,7 +66,7 @@ impl StorageBudget {
         let nodes =
             nodes.filter_map(|(node, record)| Some((*node, NodeBudget { storage: record.storage?, held, remaining })));
         let mut budget =
-            Self { nodes: nodes.collect(), stripes: ledger.list_stripe_bytes(), substitutes: BTreeSet::new() };
+            Self { nodes: nodes.collect(), stripes: ledger.list_stripe_bytes().into(), substitutes: BTreeSet::new() };
         for (index, stripe) in ledger.placement.iterate_stripes() {
             stripe.replicas.iter().for_each(|node| budget.update_node(*node, index, u64::saturating_add));
             let substitutes = stripe.substitutes.iter().chain(&stripe.former_substitutes);

@@ -16,6 +16,7 @@ mod privacy;
 mod properties;
 mod random_commands;
 mod recorded_logs;
+mod replica_sets;
 mod restore;
 mod retention;
 mod rounds;

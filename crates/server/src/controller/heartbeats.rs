@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 
 use super::Controller;
 use super::membership::get_replacement_delay;
-use super::node_health::NodeHealth;
+use super::node_health::{NodeHealth, is_test_conclusive};
 use crate::cluster_view::ClusterView;
 use crate::failure_detector::{FailureDetector, TICK_INTERVAL};
 use crate::probes::{HEARTBEAT, HeartbeatRequest};
@@ -109,11 +109,14 @@ impl Controller {
             && node.id != self.context.config.node_id
             && self.has_stripe_majorities(|other| other != node.id && !view.down_nodes.contains(&other));
         let mut health_by_node = self.health.lock();
+        let is_conclusive = is_test_conclusive(&health_by_node);
         let Some(health) = health_by_node.get_mut(&node.id) else { return };
         health.is_heartbeat_in_flight = false;
         match result {
             Ok(_) if may_stop => health.record_refused_connection(),
-            Ok(report) => health.record_report(report, sent_at.elapsed(), leader_index, replacement_delay),
+            Ok(report) => {
+                health.record_report(report, sent_at.elapsed(), leader_index, replacement_delay, is_conclusive)
+            }
             Err(CallError::Transport(TransportError::Connect(_))) => health.record_refused_connection(),
             Err(error) => tracing::debug!(node = node.name, %error, "heartbeat failed"),
         }

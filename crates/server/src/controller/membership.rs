@@ -99,7 +99,7 @@ impl Controller {
         let completed_moves = self.confirm_completed_moves().await;
         for operation in ledger.read(|ledger| self.list_updates(ledger, completed_moves)) {
             if let Operation::SetNodeFailed { node, is_failed } = operation {
-                tracing::warn!(%node, is_failed, "a node has been down or unable to write for replace_node_after, or is back");
+                tracing::warn!(%node, is_failed, "a node has been unusable for replace_node_after, or is back");
             }
             ledger.propose_in_term(operation, term).await?;
         }
@@ -192,23 +192,9 @@ impl Controller {
         for node in ledger.iterate_nodes() {
             let Some(health) = health_by_node.get(&node.spec.id) else { continue };
             let delay = get_replacement_delay(ledger);
-            let is_failed = if node.is_failed {
-                health.get_current_report().is_none_or(|report| report.consensus.is_catching_up)
-                    || health.write_blocked_since.is_some()
-                    || health.lagging_report_count > 0
-                    || health.has_been_crashing_for(delay)
-            } else {
-                // The views include the terms of earlier leaders, whose own links may have been broken.
-                let is_down_across_terms = health.has_been_down_for(MIN_REPLACEMENT_DELAY)
-                    && self.context.view.get_down_duration(node.spec.id) >= delay;
-                let is_write_blocked_across_terms = health.has_been_write_blocked_for(MIN_REPLACEMENT_DELAY)
-                    && health.get_current_report().and_then(|report| report.write_blocked_duration) >= Some(delay);
-                health.has_been_down_for(delay)
-                    || is_down_across_terms
-                    || health.has_been_lagging_for(delay)
-                    || (health.detector.is_down() && health.has_been_crashing_for(delay))
-                    || health.has_been_write_blocked_for(delay)
-                    || is_write_blocked_across_terms
+            let is_failed = match node.is_failed {
+                true => !health.has_recovered(delay),
+                false => health.has_failed(delay, self.context.view.get_down_duration(node.spec.id)),
             };
             if is_failed != node.is_failed {
                 operations.push(Operation::SetNodeFailed { node: node.spec.id, is_failed });

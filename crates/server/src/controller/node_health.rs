@@ -1,4 +1,7 @@
 //! What the leader knows of one node.
+//!
+//! A report shows a *usable* node if it has caught up, applies the ledger, can write, and has not failed the test of its
+//! data path. A node fails once there has been no such report for `replace_node_after`; see journal/node-health.md.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -6,6 +9,8 @@ use std::time::Duration;
 use moefed_protocol::NodeId;
 use tokio::time::Instant;
 
+use super::membership::MIN_REPLACEMENT_DELAY;
+use crate::data_path::DataPathStatus;
 use crate::failure_detector::{FailureDetector, TICK_INTERVAL};
 use crate::probes::NodeReport;
 
@@ -31,8 +36,10 @@ pub(super) struct NodeHealth {
     pub unavailable_tick_count: u32,
     /// Since when every answer of the node says that it is catching up.
     pub catching_up_since: Option<Instant>,
-    /// The consecutive reports in which the node has applied no entry, although the leader had applied more.
-    pub lagging_report_count: u32,
+    /// The ticks since the last report of a usable node.
+    pub unusable_tick_count: u32,
+    /// The last report showed a usable node that had passed the test of its data path.
+    pub is_verified: bool,
     /// The reports since the last refused connection.
     pub process_report_count: u32,
     /// The consecutive processes that have answered and then ended, with no long uptime between them.
@@ -48,6 +55,7 @@ pub(super) struct NodeHealth {
 impl NodeHealth {
     pub fn record_tick(&mut self) {
         self.detector.record_tick();
+        self.unusable_tick_count = self.unusable_tick_count.saturating_add(1);
         self.unavailable_tick_count =
             self.unavailable_tick_count.saturating_add(1).max(self.detector.silent_tick_count);
         self.crash_loop_tick_count =
@@ -59,12 +67,23 @@ impl NodeHealth {
         self.crash_count += u32::from(std::mem::take(&mut self.process_report_count) > 0);
     }
 
-    pub fn has_been_crashing_for(&self, duration: Duration) -> bool {
+    /// A process that ends soon after each start can give a usable report in between.
+    fn has_been_crashing_for(&self, duration: Duration) -> bool {
         self.crash_count >= MIN_CRASH_LOOP_COUNT && TICK_INTERVAL * self.crash_loop_tick_count >= duration
     }
 
-    pub fn has_been_lagging_for(&self, duration: Duration) -> bool {
-        TICK_INTERVAL * self.lagging_report_count >= duration
+    /// `down_duration` includes the terms of earlier leaders, whose own links may have been broken. So it counts, like
+    /// the node's own measurement, only once this leader has confirmed it for [`MIN_REPLACEMENT_DELAY`].
+    pub fn has_failed(&self, replacement_delay: Duration, down_duration: Duration) -> bool {
+        let unusable_duration = TICK_INTERVAL * self.unusable_tick_count;
+        let write_blocked_duration = self.get_current_report().and_then(|report| report.write_blocked_duration);
+        let longest_duration = unusable_duration.max(down_duration).max(write_blocked_duration.unwrap_or_default());
+        (unusable_duration >= MIN_REPLACEMENT_DELAY && longest_duration >= replacement_delay)
+            || (self.detector.is_down() && self.has_been_crashing_for(replacement_delay))
+    }
+
+    pub fn has_recovered(&self, replacement_delay: Duration) -> bool {
+        self.is_verified && !self.detector.is_down() && !self.has_been_crashing_for(replacement_delay)
     }
 
     pub fn has_been_write_blocked_for(&self, duration: Duration) -> bool {
@@ -86,13 +105,15 @@ impl NodeHealth {
         self.detector.is_down() || self.is_api_unreachable || self.stalled_report_count >= MIN_STALLED_REPORT_COUNT
     }
 
-    /// `leader_index` is the leader's applied index when it sent the heartbeat.
+    /// `leader_index` is the leader's applied index when it sent the heartbeat. A failed test of the data path counts
+    /// only if `is_test_conclusive`.
     pub fn record_report(
         &mut self,
         report: NodeReport,
         round_trip: Duration,
         leader_index: u64,
         replacement_delay: Duration,
+        is_test_conclusive: bool,
     ) {
         self.detector.record_answer();
         self.process_report_count = self.process_report_count.saturating_add(1);
@@ -102,7 +123,11 @@ impl NodeHealth {
         let index = report.consensus.applied_index;
         let is_lagging = index < leader_index
             && self.report.as_ref().is_none_or(|previous| index <= previous.consensus.applied_index);
-        self.lagging_report_count = if is_lagging { self.lagging_report_count.saturating_add(1) } else { 0 };
+        let is_working = !is_lagging && !report.consensus.is_catching_up && report.can_write();
+        if is_working && !(is_test_conclusive && matches!(report.data_path, DataPathStatus::Failed(_))) {
+            self.unusable_tick_count = 0;
+        }
+        self.is_verified = is_working && report.data_path == DataPathStatus::Passed;
         self.peak_round_trip = round_trip.max(self.peak_round_trip * 7 / 8);
         // A node that stores chunks late is overloaded, and its queue already counts that delay.
         let is_stalled = report.load.has_stalled_barrier && !report.load.has_delayed_chunks;
@@ -119,4 +144,10 @@ impl NodeHealth {
     pub fn get_current_report(&self) -> Option<&NodeReport> {
         self.report.as_ref().filter(|_| !self.detector.is_down())
     }
+}
+
+/// Returns whether most nodes that are up pass the test of the data path. Otherwise the cause is not in single nodes.
+pub(super) fn is_test_conclusive(health_by_node: &BTreeMap<NodeId, NodeHealth>) -> bool {
+    let reports = health_by_node.values().filter_map(NodeHealth::get_current_report);
+    2 * reports.clone().filter(|report| report.data_path == DataPathStatus::Passed).count() > reports.count()
 }

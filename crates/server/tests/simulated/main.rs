@@ -10,6 +10,7 @@ mod buffer_memory;
 mod chunk_lists;
 mod close_delay;
 mod damaged_stores;
+mod data_path;
 mod disk_placement;
 mod disk_reservations;
 mod distance;
