@@ -147,6 +147,7 @@ See [private-round.md](private-round.md). A kill before that time now discards t
 
 | Test | Change |
 |---|---|
+| `test_site_reports_whole_versions_and_charges_every_step` | It ended right after the last fault with five evaluations at best, and with four if a late first step made the revert expire a report. It now runs up to four more rounds, and also requires an evaluation of the last fault's version or a later one |
 | `test_restarts.py`, the first test (PB2, PD6) | Same kills and times. A script whose work no longer fits the round must be `deferred`; `slow-loading` was `accepted`, by the leak XB14b. It now also requires one charge and one logged report |
 | `test_restarts.py`, the second test (YB7) | Only renamed. The killed step is discarded instead of resumed |
 | `test_late_restart_does_not_show_which_passes_had_ended` | No longer expected to fail. It also compares epsilon, the witness, the metrics and the files |

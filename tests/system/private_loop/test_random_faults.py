@@ -18,6 +18,8 @@ from system.private_loop.stalling_proxy import run_punctual_site
 
 EXPERT_COUNT = 16
 ROUND_SECONDS = 5
+MAX_RECOVERY_ROUND_COUNT = 4
+"""After the last fault, until the site has reported a version that it downloaded across or after that fault."""
 EPSILON = 1e8
 BOUNDS = {"checksum": (-1, 1)}
 
@@ -105,13 +107,17 @@ def test_site_reports_whole_versions_and_charges_every_step(seed):
                 site.restart_process(is_forced=fault != "terminate")
         while site.wait_for_event("status")["status"] not in ("accepted", "deferred"):
             pass
+        for _ in range(MAX_RECOVERY_ROUND_COUNT):
+            if any(it["version"] >= base_version for it in cluster.run_command("metrics")["versions"]):
+                break
+            site.wait_for_event("status")
         site.process.kill()
         site.process.join()
         log_entries = run_site_command(cluster, "log")["entries"]
         receipts = cluster.run_command("receipts", "site-000")["receipts"]
         evaluations = cluster.run_command("metrics")["versions"]
         checksums = {it["version"]: compute_checksum(read_version(cluster, it["version"])) for it in evaluations}
-    assert len(evaluations) >= 5
+    assert len(evaluations) >= 5 and max(it["version"] for it in evaluations) >= base_version
     for evaluation in evaluations:
         [metrics] = evaluation["sites"].values()
         assert metrics["checksum"]["value"] == pytest.approx(checksums[evaluation["version"]], abs=1e-3)
