@@ -63,8 +63,7 @@ the first touch of the sums' pages. Without the codec's share the node would sti
 ## Accuracy
 
 [docs/quantization-quality.md](../docs/quantization-quality.md#private-training) has the paired campaigns. The upload's error has a fifth of the noise's variance, so a
-submission's RMS is 1.10 times its declared deviation, and its merged noise likewise. The outlier rule allows 30 times, and its allowance of 60 noise steps covers the 46 that the smallest
-sites can now reach. No delta is rounded up to `max_abs_delta`. Epsilon does not change, because the rounding follows the noise.
+submission's RMS is 1.10 times its declared deviation. The outlier rule allows 30 times. No delta is rounded up to `max_abs_delta`. Epsilon does not change, because the rounding follows the noise.
 
 The model of three layers loses 0.42 ± 0.13 points on text with coarse uploads, which exceeds the limit of 0.3. Six seeds each:
 
@@ -76,10 +75,24 @@ The model of three layers loses 0.42 ± 0.13 points on text with coarse uploads,
 | With `noise_step` divided by 1.1 | +0.27 ± 0.24 |
 | That `noise_step` without rounding | +0.45 ± 0.17 |
 
-So that model is limited by noise, and prefers a smaller step with or without rounding. Feedback gains nothing measurable, and was not built. The rate was not lowered either,
-since its effect on the clinics is unmeasured.
+So that model is limited by noise, and prefers a smaller step with or without rounding. Feedback gains nothing measurable, and was not built.
 
-Uncentered inputs lose 0.15 ± 0.13 (images, six seeds) and 0.07 ± 0.15 (text, three) with coarse uploads, and nothing with coarse downloads. Through a cluster, with
+`noise_step` is the deviation of the merged noise, so the rate of a quantized step is now divided by 1.1. With all roundings and the stale experts:
+
+| Points against the exact campaign | Rate without the rounding | With it |
+|---|---|---|
+| Text, three layers | **-0.63** ± 0.14 | -0.11 ± 0.17 |
+| Images, three layers | -0.11 ± 0.25 | +0.28 ± 0.22 |
+| Text | -0.21 ± 0.07 | -0.20 ± 0.06 |
+| Images | +0.07 ± 0.10 | +0.24 ± 0.10 |
+| Clinics' modality | -0.06 ± 0.21 | -1.08 ± 0.24 |
+| Clinics' classes | -0.15 ± 0.23 | 0.00 ± 0.21 |
+
+Only the second column is within every limit, so it was adopted, at the cost of a point for the clinics. Their task prefers a larger step, so a separate
+`noise_step` for reserved experts is the next thing to try. The text model's six seeds are those that suggested the rule, and its mean is one standard error
+above the limit. The features were computed again, and seed 101 reproduced the earlier exact campaigns of text, images and the modality.
+
+The next figures have the earlier rate. Uncentered inputs lose 0.15 ± 0.13 (images, six seeds) and 0.07 ± 0.15 (text, three) with coarse uploads, and nothing with coarse downloads. Through a cluster, with
 independent noise and three seeds (`quantized_results.jsonl`), both directions changed the fine-tuning of MiniLM from 84.0 to 83.8, and neither the length of stay's R² nor the table's AUC.
 
 ## Other decisions

@@ -15,6 +15,7 @@ import json
 import sys
 from collections import defaultdict
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -36,6 +37,8 @@ NOISE_POOL = np.random.default_rng(0).standard_normal(1 << 23, np.float32)
 class Variant:
     upload: str = "exact"
     """Or "fine", the rounding without noise, or "noisy"."""
+    counts_rounding: bool = False
+    """The rate counts the rounding as noise, as the product's does for a quantized upload."""
     has_feedback: bool = False
     """The upload's rounding error is subtracted from the velocity, so later deltas correct 90% of it."""
     download: str = "exact"
@@ -150,7 +153,7 @@ class Site:
         self.direction, share = mean / np.linalg.norm(mean), float(mean @ mean)
         self.damping = min(1, max(MIN_DAMPING, MAX_MEAN_INPUT_RATIO * (1 - share) / share))
 
-    def compute_deltas(self, layers, gradients, merged_deviations, settings):
+    def compute_deltas(self, layers, gradients, merged_deviations, compute_rate):
         """Return the deltas, and the deviation that the site declares."""
         squares = defaultdict(float)
         for (index, _), values in gradients.items():
@@ -159,7 +162,7 @@ class Site:
         pairs = [(gradients[key], self.velocities[key]) for key in gradients.keys() & self.velocities.keys()]
         slope_deviation = self.deviation * sum(float(velocity @ velocity) for _, velocity in pairs) ** 0.5
         self.limit = self.limit.advance_step(min(norm, 1), sum(float(a @ b) for a, b in pairs), slope_deviation)
-        rates = {key: settings.compute_rate(self.deviation, merged_deviations[key], self.limit) for key in gradients}
+        rates = {key: compute_rate(self.deviation, merged_deviations[key], self.limit) for key in gradients}
         previous, self.velocities, deltas = self.velocities, {}, {}
         for key, values in gradients.items():
             step = values * np.float32(-rates[key])
@@ -190,7 +193,9 @@ def run_campaign(library, directory, task, seed, variant):
     is_reserved = np.arange(EXPERT_COUNT) >= EXPERT_COUNT - RESERVED_COUNT * bool(clinic_count)
     sites = [Site(*pair, is_reserved == (index < clinic_count)) for index, pair in enumerate(pairs)]
     copies, figures = [[weights.copy() for weights in model]], defaultdict(list)
-    settings = StepSettings(noise_step=variant.noise_step)
+    compute_rate = partial(
+        StepSettings(noise_step=variant.noise_step).compute_rate, is_quantized=variant.counts_rounding
+    )
     counts = np.stack([count_tokens(run_model(layers, model, it.inputs, it.is_allowed)[1]) for it in sites])
     for step in range(ROUND_COUNT):
         offsets = generator.integers(len(NOISE_POOL) // 2, size=counts.shape)
@@ -212,7 +217,7 @@ def run_campaign(library, directory, task, seed, variant):
             for key in zip(*np.nonzero(is_sent[index]), strict=True):
                 noise = NOISE_POOL[offsets[index][key] :][: layers[key[0]].ends[-1]]
                 gradients[key] = (sums.get(key, 0) + DEVIATION * noise) / len(site.labels)
-            deltas, deviation = site.compute_deltas(layers, gradients, merged_deviations * (step > 0), settings)
+            deltas, deviation = site.compute_deltas(layers, gradients, merged_deviations * (step > 0), compute_rate)
             for key, delta in deltas.items():
                 if variant.upload != "exact":
                     exact, argument = delta.copy(), ctypes.c_float(deviation * (variant.upload == "noisy"))

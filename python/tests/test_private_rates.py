@@ -8,6 +8,7 @@ import pytest
 import torch
 
 import moefed.torch
+from moefed.torch.loop.private.update import MOMENTUM
 from plain_model import WIDTH, export_tensors
 from private_sites import (
     ClinicModel,
@@ -96,6 +97,18 @@ def test_published_noise_stays_within_its_multiple_of_noise_step(start_cluster, 
         site.close()
     change = export_tensors(cluster, version)["stem.weight"] - export_tensors(cluster, version - 1)["stem.weight"]
     assert 0 < change[:, ~mask].std() < MAX_PUBLISHED_NOISE
+
+
+@pytest.mark.parametrize("encoding", ["lossless", "quantized"])
+def test_noise_step_is_the_published_deviation_with_the_rounding_of_the_upload(start_cluster, encoding):
+    """The inputs are zero, so their weights change by noise alone."""
+    create_model = partial(ClinicModel, width=16 * WIDTH)
+    cluster = start_cluster(create_model(), "--backbone=shared", '--training-config={"max_rate": 40}')
+    with moefed.torch.Site(cluster.get_site_config(0), create_model) as site:
+        site.set_encodings(encoding=encoding, weights_format="f32")
+        assert take_step(site, dict(enumerate(torch.zeros(300, 2, 16 * WIDTH)))).encoding == encoding
+    new_weights, old_weights = (export_tensors(cluster, it)["stem.weight"] for it in (cluster.close_round(), 0))
+    assert float((new_weights - old_weights).std()) == pytest.approx((1 + MOMENTUM) * 0.007, rel=0.04)
 
 
 @pytest.mark.parametrize("restarts", [False, True])

@@ -226,11 +226,12 @@ class PrivateStep:
         )
         estimates.set_step_limit(step_limit)
         scaling.restore_heads(gradient)
+        is_quantized = self._encoding == "quantized"
         rates = {
-            expert: settings.compute_rate(deviation, noise["experts"].get(str(expert)), step_limit)
+            expert: settings.compute_rate(deviation, noise["experts"].get(str(expert)), step_limit, is_quantized)
             for expert in sorted(plan.tokens)
         }
-        shared_rate = settings.compute_rate(deviation, noise["shared"], step_limit)
+        shared_rate = settings.compute_rate(deviation, noise["shared"], step_limit, is_quantized)
         deltas = rule.compute_deltas(gradient, deviation * scaling.body_scale, rates, shared_rate, estimates)
         limit = self._round_info.max_abs_delta / 2
         tensors = [convert_delta(name, delta.clip(-limit, limit, out=delta)) for name, delta in deltas.items()]

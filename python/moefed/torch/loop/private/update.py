@@ -19,6 +19,8 @@ MOMENTUM = 0.6
 """A higher one overshoots the intercept of a rare outcome."""
 MAX_OWN_NOISE_STEPS = 2.5
 """A site's own noise is at most this multiple of `noise_step`, and so is that of any weighted mean of sites."""
+QUANTIZED_NOISE_FACTOR = 1.1
+"""The codec rounds a noisy delta to an interval of 1.6 deviations, which adds 21% to the variance of its noise."""
 MAX_DEFAULT_RATE = 40.0
 MIN_STEP_NORM, FIRST_STEP_NORM, MAX_STEP_NORM = 0.01, 0.3, 1.2
 MAX_UPHILL_SHARE, MIN_UPHILL_DEVIATIONS = 0.1, 4.0
@@ -51,7 +53,7 @@ class StepSettings:
     max_rate: float | None = None
     """Replaces the `StepLimit`."""
     noise_step: float = 0.007
-    """The deviation of one round's noise in a merged parameter, before momentum."""
+    """The deviation of one round's noise in a merged parameter, with the upload's rounding and before momentum."""
     budget_share: float = 0.5
     campaign: int = 0
 
@@ -59,8 +61,12 @@ class StepSettings:
     def from_config(cls, config: Mapping[str, Any]) -> Self:
         return cls(**json.loads(_native.read_private_settings(json.dumps(config))))
 
-    def compute_rate(self, own_deviation: float, merged_deviation: float | None, limit: StepLimit) -> float:
+    def compute_rate(
+        self, own_deviation: float, merged_deviation: float | None, limit: StepLimit, is_quantized: bool
+    ) -> float:
+        """Both deviations are those of a gradient, without the rounding of the upload."""
         deviation = min(max(merged_deviation or math.inf, own_deviation / MAX_OWN_NOISE_STEPS), own_deviation)
+        deviation *= QUANTIZED_NOISE_FACTOR if is_quantized else 1
         max_rate = self.max_rate or min(MAX_DEFAULT_RATE, limit.norm / limit.max_gradient_norm)
         return min(max_rate, self.noise_step / deviation)
 
