@@ -179,7 +179,7 @@ See [private-round.md](private-round.md). A kill before that time now discards t
 
 ## Second reading of the changes from 6c194703 on
 
-A model that wrote none of the product read the diff of every existing test from 6c194703 to 1998d58d, and that commit's own changes.
+A model that wrote none of the product read the diff of every existing test from 6c194703 to c3497035, and that commit's own changes.
 It planted no old bug again. No existing seed or timeout changed, except where a row says so.
 
 | Test | Verdict |
@@ -194,8 +194,14 @@ It planted no old bug again. No existing seed or timeout changed, except where a
 | The restarts that became reboots | As strict: a reboot is what a restart used to be |
 | `a_rolled_back_voter_does_not_help_...` | Accepted, although its timing changed. The 15 s restore its premise, a node that lags, and the assertion is the same |
 | `concurrent_read_barriers_share_requests` | As strict: the upper bound is the same |
-| `submissions_complete_in_a_severe_congestion_...` | Stricter than the expected failure, but CI runs 2 of its 30 trials |
+| `submissions_complete_in_a_severe_congestion_...` | Stricter than the expected failure. CI runs 2 of its 30 trials, and an ignored test all |
 | `site_abandons_its_request_...`, W11b | Stricter |
+| The ledger's tests of summaries and of the noise estimate | As strict. The archived summary with its chunks must equal the manifest |
+| `no_vector_moves_the_sum_beyond_the_bound` | As strict in Python: 9,000 cases, the same bound, and more dtypes |
+| The two reverts that time out, and the backup of a finished study | As strict. More nodes are down, so that the round is still blocked |
+| N8, PD3, TA3b | Stricter: they must pass |
+| `test_site_reports_whole_versions_...` | Accepted. Its count of evaluations had no slack, which was its author's error, and it gained an assertion |
+| `determinism`: `--outages`, `--double-failures` | Both modes are new in this release, and gained faults after their first commit, so their seeds draw other schedules. Half of the outages now end with full disks instead of a chance of a damaged one |
 
 The reader made these changes itself, and no other model has read them.
 

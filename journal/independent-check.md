@@ -387,3 +387,59 @@ The private loop was not checked. Two cases differed from docs/privacy.md:
 
 - A kit with both floors at 0 and no mode is `public`, and sent exact deltas and metrics. Only the changelog said so.
 - `sync` downloads just the experts that the caller names, also in `differential` mode. The page excluded only `working_set`.
+
+## Release 0.4.0: three zones, substitutes and the private round
+
+A model that wrote none of the product added the cluster of `zones.py` and ran these checks. It read the diffs of the product to choose
+faults, but took the expectations from `docs/`. The data is synthetic. The machine had 32 shared cores and a load average of 20 to 200.
+
+| Commit | Cluster, seed | Faults | Submit commands | Versions | Violations |
+|---|---|---|---|---|---|
+| A development build after c9319df9 | `zones`, 1 | 27 | 983 | 168 | 0 |
+| d4de2eda | `zones`, 2 and 3 | 62 | 2,109 | 361 | 0 |
+| d4de2eda | Nodes and sites of 0.3.1 beside this build, then an upgrade under load; 1 | 27 | 848 | 50 | 0 |
+| 1998d58d | `zones`, 4 | 31 | 1,173 | 210 | 0 |
+| 6e8d3fab | The mixed cluster, 2 | 27 | 752 | 41 | 0 |
+| 6e8d3fab | All four, 5 | 66 | 2,357 | 258 | 0 |
+
+Each `zones` run also has four scripted faults, and loses all 15 pairs. The next version came at most 4.0 s after a failure, in rounds of
+2 s. As a control, a build without substitutes published a scripted round only after the move that begins at 30 s. The mixed cluster and the timed runs
+below used scripts on top of `tests/promises` that are not committed.
+
+### P9
+
+`zones.py` does not check P9: with 2 s rounds on this machine, 11 to 63% of its submissions were deferred. Two timed runs had 12 sites,
+each a new CLI process, six nodes without a delay between the zones, and the default `max_close_delay`.
+
+| Commit | Rounds | Uploads start | Faults, during the uploads | Accepted | Last acknowledgement |
+|---|---|---|---|---|---|
+| d4de2eda | 17 of 14 s | 2.2 to 3 s before the deadline | Each of the 15 pairs is killed or paused until the publication | 204 of 204 | 0.6 s after the deadline |
+| 1998d58d | 29 of 10 s | 1.2 to 1.5 s before it | One or two nodes are paused for three rounds and resume; SIGTERM | 348 of 348 | 1.0 s after it |
+
+### Combinations
+
+| What | Result |
+|---|---|
+| A round that spans the upgrade, with two nodes down, both releases' audits and exports, a revert and a restore | Passed; `upgrades/test_open_round.py` |
+| Substitutes with a backup, a restore, removals, a full disk and a site of 0.3.1 | Passed; `nodes/test_substitutes.py` |
+| The encoded cache with kills, damage, a full disk, reverts and both releases | Passed; `sites/test_encoded_cache.py` |
+| The private loop with the same faults: each evaluation equals the checksum of the version that it names, and each step is logged and raises epsilon | Passed; `private_loop/test_random_faults.py` |
+| 17 runs of the private loop that alternate both releases on a state directory, with kills and errors | No uncharged step was sent, and no charge was lost |
+| Every disk in turn is wiped, rolled back or damaged, each as soon as all nodes are ready | All seven pinned or initial versions remained |
+| SIGTERM to all nodes, also beside a paused or dead one; a full `/dev/shm` | Exits within 1.7 s; rounds went on |
+
+### Findings
+
+15. An auditor of 0.3.1 exits with status 1, as for a wrong version, on a private step of feature level 5. docs/upgrading.md now states that limit.
+16. `failed-passes.json` was written before its charge, so a kill left an uncharged result on the disk. It was found by reading, and fixed before it landed.
+17. A cache file that is damaged during a round is downloaded when the passes end, and the background download shares the CPU with the passes.
+    Both can show their duration. They were found by reading, were not measured, and are limits in docs/privacy.md.
+18. A node does not start if `/dev/shm/moefed-UID` exists on a read-only file system. Its error names the cause.
+
+Not checked: the times of a private site's requests for neighboring cohorts, a GPU, a real reboot, and delays between zones.
+
+### Defects of the check itself
+
+- `withhold_only_copies` once saw a correct publication, because a former substitute had a third copy. It now waits until none is left.
+- The test of a full substitute first filled the disk while two of five voters were down and still had their votes, which is outside the
+  fault model. It now waits until they have lost them.
