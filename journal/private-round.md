@@ -46,7 +46,8 @@ experts of 40 MB, one run each:
 | CPU seconds of a read | 0.3 to 1.9, into new arrays | 0.8, into a reused one |
 
 Copies as 16-bit integers would write 0.5 GB, and were not built. A blocking sync still decodes and verifies at once, because it must replace
-a damaged file while the cluster has that version. So it decodes each chain twice, and `site sync` of quantized weights takes 10 to 65% more CPU time.
+a damaged file while the cluster has that version. So the Python interfaces decode each chain twice. `site sync` decodes it once, while it writes
+the output, and repeats the sync with verification only if a file is damaged.
 
 An evaluation's version is fixed at the round's start and at the release. "The newest at the call" would show whether the download or the passes had ended first.
 
@@ -76,6 +77,30 @@ for each expert. A quantized upload gained by keeping the chunks of its first pa
 What remains, by `perf`: a read of the base costs about 0.6 s/GB of decoding, 0.23 of BLAKE3 and 0.15 of zeroing. The own loop reads it to check for a
 divergence before anything is sent, and again to encode. One pass for both would need the choice of experts to follow the encoding. It also
 reads four experts to predict the size, which are all of this benchmark's.
+
+### The command line, export, audit and backup
+
+CPU seconds for two synthetic experts of 40 MB: two alternating runs of 565a8f95 and e202a74e, and one of 9c515234, at a load average of 35 to 80.
+NumPy used the extension of 9c515234 in all three later runs. The floors are calculated from the codec's rates, 0.23 s/GB of BLAKE3, 0.35 s/GB
+of a durable write, and the 0.04 s that a command takes with a model of 2 MB. They leave out TLS.
+
+| | 0.3.1 | 9c515234 | e202a74e | Floor |
+|---|---|---|---|---|
+| `site sync`, quantized | 0.36, 0.38 | 0.48 | 0.25, 0.30 | 0.13 |
+| `site sync`, f32 | 0.38, 0.49 | 0.40 | 0.30, 0.38 | 0.15 |
+| `site submit`, quantized | 0.24, 0.24 | 0.19 | 0.19, 0.19 | 0.11 |
+| `site submit`, lossless | 0.38, 0.39 | 0.39 | 0.38, 0.39 | 0.18 |
+| NumPy `sync` and read, quantized | 0.21, 0.23 | 0.19 | 0.21, 0.26 | 0.07 |
+| NumPy `submit`, quantized | 0.16, 0.20 | 0.12 | 0.12, 0.12 | 0.06 |
+| `model export` | 0.26, 0.27 | 0.28 | 0.26, 0.27 | 0.11 |
+| `backup create` | 0.27, 0.34 | 0.24 | 0.26, 0.28 | 0.11 |
+| `audit` of six submissions | 3.15, 3.20 | 3.01 | 2.76, 2.79 | 0.4 |
+
+With the model of 2 MB, every command takes 0.04 to 0.07 s, and the audit 0.18.
+
+The audit is the worst gap, and **it remains**. Its sum now looks a weight up once for each slice, and has 16 instead of 48 bytes a parameter, but that gained
+only an eighth against 0.3.1. The profile came too late: 32% is the software `rint` behind `round_ties_even`, 21% the rest of the scalar sum, and 29% the kernel,
+where interrupts between cores lead. Next, round with the processor's instruction, without sharing code with the nodes' sum, and reuse the buffers.
 
 ## When a round is charged
 
