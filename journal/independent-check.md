@@ -401,6 +401,8 @@ faults, but took the expectations from `docs/`. The data is synthetic. The machi
 | 1998d58d | `zones`, 4 | 31 | 1,173 | 210 | 0 |
 | 6e8d3fab | The mixed cluster, 2 | 27 | 752 | 41 | 0 |
 | 6e8d3fab | All four, 5 | 66 | 2,357 | 258 | 0 |
+| c3497035, after the last change of the product | `small` and `zones`, 6 | 55 | 1,788 | 230 | 0 |
+| c3497035 | The mixed cluster, 3 | 27 | 734 | 44 | 0 |
 
 Each `zones` run also has four scripted faults, and loses all 15 pairs. The next version came at most 4.0 s after a failure, in rounds of
 2 s. As a control, a build without substitutes published a scripted round only after the move that begins at 30 s. The mixed cluster and the timed runs
