@@ -43,8 +43,12 @@ def add_hot_experts_and_node_loss(workload):
 def add_hot_experts_and_warm_up(workload):
     """Round 1, which has the first download, has no training and closes early."""
     add_hot_experts(workload)
-    workload["rounds"][0]["close_early"] = True
-    for submission in workload["rounds"][0]["submissions"]:
+    remove_training(workload["rounds"][0])
+
+
+def remove_training(plan):
+    plan["close_early"] = True
+    for submission in plan["submissions"]:
         del submission["finish_before_close_seconds"]
         submission["train_seconds"] = 0
 
@@ -56,8 +60,10 @@ def add_faults(workload, round_number, action, targets, duration_seconds):
 
 
 def add_private_double_loss(workload):
-    """The first nodes of two zones of five share a replica set."""
+    """The first nodes of two zones of five share a replica set. Round 4 keeps the sites running, so that they can
+    resend the chunks of round 3 whose only copies were on those nodes."""
     add_hot_experts_and_warm_up(workload)
+    remove_training(workload["rounds"][3])
     add_faults(workload, 3, "pause", ["node:0", "node:5"], 86400)
 
 
@@ -126,7 +132,7 @@ SCENARIOS = {
     ),
     "private-full-size": Scenario(f"{PRIVATE} --expert-bytes 40000000", "", add_hot_experts_and_warm_up, **REGIONS),
     "private-double-loss": Scenario(
-        "--workload meridale --private --rounds 3 --expert-bytes 40000000",
+        "--workload meridale --private --rounds 4 --expert-bytes 40000000 --round-duration 5m",
         "",
         add_private_double_loss,
         loses_machine=True,
