@@ -64,8 +64,14 @@ impl Planner {
         budget: &StorageBudget,
     ) -> Option<Substitution> {
         let current = self.placement.get_stripe(index);
+        // A substitute's disk can fill while its ledger still has space, so that the node reports no error.
+        let is_full_substitute = |node: NodeId| {
+            (current.substitutes.contains(&node) || current.former_substitutes.contains(&node))
+                && !budget.can_hold_stripe(node, index, MoveNeed::Urgent)
+        };
         let is_available = |node: NodeId| {
             !unavailable_nodes.contains(&node)
+                && !is_full_substitute(node)
                 && !self.nodes[&node].is_failed
                 && (current.replicas.contains(&node) || !self.is_unreachable_from(current, node))
         };
