@@ -224,3 +224,5 @@ The reader made these changes itself, and no other model has read them.
 |---|---|
 | `client`: `no_vector_moves_the_sum_beyond_the_bound` | Moved to `test_bounded_sum.py`, with the same count and assertions, and three more dtypes |
 | `seeded_noise.py`, `charges.rs`, `test_one_patient_moves_the_sums_...`, `test_releases_of_a_campaign_...`, `compute_errors` | They use `start_sum` and `take_edges`. The assertions are unchanged |
+
+The reader's own two changes in `promises` were then read by another model, which wrote neither. Both are accepted: the first follows the new rule, and the second keeps both paths of a restart tested.

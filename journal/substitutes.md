@@ -145,3 +145,8 @@ reads the disks in every epoch of a stripe. The planted bugs were compiled into 
 My first faults found too few. Repair restores a missing copy within 250 ms, so a wrong quorum rarely lasted until the entry that made it
 a loss. The check now requires a new blob to be on the holders that will remain, at its commit. And returned nodes sometimes have no space
 for chunks, so they answer and report while they store nothing.
+
+## A substitute whose store is full
+
+`test_substitute_whose_disk_fills_is_replaced` failed in 2 of 7 runs. A full node counted as unavailable only if its ledger could not write either, and a ledger can still have room in its last block.
+The planner now also asks the storage account whether a substitute can hold what cannot be released. The unchanged test then passed 30 of 30 runs.
