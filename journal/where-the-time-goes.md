@@ -146,6 +146,25 @@ With the delays, the nodes' links carried 77 to 365 MB/s in (median about 145); 
 Two lost nodes add about 11 s against a target of 7, of which the links explain about 6. Three regions add about 1.7 s against a target of 1, on links that the delay also slows.
 In healthy rounds the close waited 1.6 to 2.5 s, where 0.3.1 waited 0 to 1.3. The schedule is 7 to 10 s of every healthy figure, far above the one-region floor.
 
+## All pairs on one machine
+
+`benchmarks/regions.py --sites 60` at commit 020a545e, with zones 70 ms apart, on a 32-core machine. **No site was late, and no promise was violated, in any of the 36 runs.**
+To save time I ran three at once, which was a mistake: they delayed each other so much that the overheads cannot resolve the targets of 1 and 7 s.
+
+| p99 overhead, seconds: median (range) | Runs | The fault's round | The next |
+|---|---|---|---|
+| No fault | 3 | 7.0 (3.3 to 8.7) | 6.2 (4.8 to 8.5) |
+| One node | 3 | 13.0 (6.7 to 15.8) | 5.4 (5.0 to 15.8) |
+| Two killed, all 15 pairs | 15 | 5.4 (3.6 to 15.3) | 5.4 (2.0 to 9.4) |
+| Two paused, all 15 pairs | 15 | 7.3 (4.5 to 13.2) | 3.9 (1.7 to 16.7) |
+
+## Rounds without noise
+
+With 100 unthrottled sites, commit 6e8d3fab took 1.58 to 1.97 s a round against 1.37 to 1.60 for 0.3.1, in three alternating runs. Commit c3497035 took 0.89 to 1.17 s against 1.05 to 1.19,
+in two alternating runs on another machine. Between them, a sync stopped decoding each stripe twice. I did not confirm that as the cause, so docs/performance.md has the worse figure.
+
+A first private comparison took 5.0 s a round. Its rounds were nominally 10 minutes long, so the planner sent the 1 MB experts of small sites losslessly. The comparison now has rounds of 22.5 s.
+
 ## What stands in the way
 
 | Gap to the limit, for the largest site | Seconds | Next step |
