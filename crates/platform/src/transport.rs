@@ -4,12 +4,10 @@ use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use tokio::time::Instant;
-
-use crate::https::Liveness;
+use serde::{Deserialize, Serialize};
 
 /// Request extension that selects a connection, so that small messages never queue behind payloads.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Lane {
     #[default]
     Control,
@@ -28,22 +26,24 @@ pub struct MaxConnectionCount(pub usize);
 pub struct TransferProgress {
     pub sent_bytes: Arc<AtomicU64>,
     pub received_bytes: Arc<AtomicU64>,
-    /// The shared connection that carries the request, and when it got the request.
-    pub(crate) connection: Arc<OnceLock<(Liveness, Instant)>>,
+    stall_handler: Arc<OnceLock<Box<dyn Fn() + Send + Sync>>>,
 }
 
 impl TransferProgress {
     /// Tells the transport that the caller has waited too long. If the request's connection has received nothing
     /// meanwhile, or for a second, it gets no further request until it does. Those in flight continue.
     pub fn report_stall(&self) {
-        if let Some((liveness, sent_at)) = self.connection.get() {
-            liveness.mark_stalled(*sent_at);
-        }
+        self.stall_handler.get().inspect(|handle_stall| handle_stall());
+    }
+
+    /// For the transport, once a shared connection carries the request. Later calls have no effect.
+    pub fn set_stall_handler(&self, handle_stall: impl Fn() + Send + Sync + 'static) {
+        self.stall_handler.get_or_init(|| Box::new(handle_stall));
     }
 }
 
 /// The stage at which a request failed. After `Interrupted` the server may have executed the request.
-#[derive(Clone, Debug, thiserror::Error)]
+#[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
 pub enum TransportError {
     #[error("DNS lookup failed: {0}")]
     Dns(String),

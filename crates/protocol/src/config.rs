@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Deserializer, Serialize, de};
 
+use crate::agent_config::AgentConfig;
 use crate::privacy::PrivacyConfig;
 use crate::{Capacity, Hash, NodeId, NodeSpec};
 
@@ -172,6 +173,8 @@ pub struct SiteConfig {
     /// An empty section is omitted, so that release 0.1.0 can read the kit.
     #[serde(default, skip_serializing_if = "crate::is_default", deserialize_with = "PrivacyConfig::deserialize_valid")]
     pub privacy: PrivacyConfig,
+    #[serde(default, skip_serializing_if = "crate::is_default")]
+    pub agent: AgentConfig,
 }
 
 impl SiteConfig {
@@ -179,6 +182,7 @@ impl SiteConfig {
         self.state_directory = directory.join(&self.state_directory);
         let key_file = self.privacy.key_file.take().unwrap_or_else(|| format!("{}.key", self.site).into());
         self.privacy.key_file = Some(directory.join(key_file));
+        self.agent.resolve_paths(directory);
         self.connection.resolve_paths(directory);
     }
 }

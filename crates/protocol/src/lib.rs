@@ -1,6 +1,7 @@
 //! The types that nodes and clients exchange. This crate performs no I/O.
 
 pub mod admin;
+pub mod agent_config;
 pub mod api;
 pub mod backup;
 pub mod config;

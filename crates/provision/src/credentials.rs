@@ -320,8 +320,16 @@ impl LockedDeployment {
         if role == Role::Site {
             let parent = self.inventory.description.site_state_directory.as_deref().unwrap_or(Path::new(""));
             let (state_directory, privacy) = (parent.join(format!("{name}.state")), PrivacyConfig::default());
-            let mut config =
-                SiteConfig { format, cluster_id, site: name.into(), token, state_directory, connection, privacy };
+            let mut config = SiteConfig {
+                format,
+                cluster_id,
+                site: name.into(),
+                token,
+                state_directory,
+                connection,
+                privacy,
+                agent: Default::default(),
+            };
             if path.try_exists()? {
                 config = SiteConfig { token: config.token, ..load_config(path)? };
             }

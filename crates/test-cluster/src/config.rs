@@ -86,6 +86,7 @@ pub fn build_site_config(site: &str, connection: ConnectionConfig) -> SiteConfig
         state_directory: "/state".into(),
         connection,
         privacy: PrivacyMode::Consortium.into(),
+        agent: Default::default(),
     }
 }
 

@@ -162,7 +162,10 @@ impl Transport for HttpsTransport {
         };
         match connection {
             RequestSender::Http2(mut sender, liveness) => {
-                progress.as_ref().inspect(|progress| _ = progress.connection.set((liveness, Instant::now())));
+                if let Some(progress) = &progress {
+                    let sent_at = Instant::now();
+                    progress.set_stall_handler(move || liveness.mark_stalled(sent_at));
+                }
                 self.read_response(sender.send_request(request).await, authority, progress).await
             }
             RequestSender::Http1(mut sender) => {

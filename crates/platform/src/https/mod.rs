@@ -17,7 +17,6 @@ use std::path::PathBuf;
 pub use client::HttpsTransport;
 pub use connector::HttpsOptions;
 pub use link::{Link, LinkShape};
-pub(crate) use liveness::Liveness;
 pub use proxy::{build_no_proxy_variable, exempt_loopback_from_proxy};
 
 /// Flow-control window of an HTTP/2 stream: the largest chunk is sent without waiting for a window update.
