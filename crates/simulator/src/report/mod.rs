@@ -107,6 +107,7 @@ pub struct Report {
     pub site_seconds: Percentiles,
     pub overhead_breakdown_seconds: OverheadBreakdown,
     pub generation_seconds: Percentiles,
+    pub site_cpu_wait_seconds: Percentiles,
     /// What `delta_bytes` would be without the cluster's byte budget.
     pub offered_delta_bytes: u64,
     pub delta_bytes: u64,
@@ -181,6 +182,7 @@ impl Report {
             site_seconds: Percentiles::compute(timings.iter().map(|timing| timing.get_site_seconds())),
             overhead_breakdown_seconds: OverheadBreakdown::compute(&timings),
             generation_seconds: Percentiles::compute(timings.iter().map(|timing| timing.generation_seconds)),
+            site_cpu_wait_seconds: Percentiles::compute(timings.iter().map(|timing| timing.cpu_wait_seconds)),
             offered_delta_bytes: decided.map(|it| workload.model.get_submission_bytes(it.offered_expert_count)).sum(),
             delta_bytes,
             uploaded_bytes,

@@ -50,6 +50,7 @@ impl Report {
             ("  commit", breakdown.commit),
             ("  close to publish", breakdown.close_to_publish),
             ("delta generation", self.generation_seconds),
+            ("sites' CPU wait", self.site_cpu_wait_seconds),
         ] {
             writeln!(formatter, "{name:<19} {p50:>8.3} {p99:>8.3} {max:>8.3}")?;
         }

@@ -45,6 +45,7 @@ pub(super) struct SubmissionTiming {
     pub phase_overheads: [f64; 7],
     pub link_seconds: f64,
     pub generation_seconds: f64,
+    pub cpu_wait_seconds: f64,
     pub downloaded_bytes: u64,
     pub has_whole_version: bool,
     /// Absent if training and link time do not fit the round with the margin.
@@ -109,6 +110,7 @@ fn measure_submission(
         ],
         link_seconds,
         generation_seconds: sync.generation_seconds,
+        cpu_wait_seconds: decision.cpu_wait_seconds,
         downloaded_bytes: sync.downloaded_bytes + background.map_or(0, |record| record.downloaded_bytes),
         has_whole_version: background.is_some_and(|record| record.finished_at.is_some()),
         is_on_time: submission

@@ -1,12 +1,13 @@
-//! Simulated sites. Each is a process that runs the real client over a throttled link.
+//! Simulated sites. Each runs the real client over a throttled link, in a process that it may share.
 //!
-//! The supervisor writes a [`SitePlan`] line to the process's standard input, and an empty line when the run starts.
-//! The process writes an empty line once it is connected, and then one history event per line. It exits when its
+//! The supervisor writes a line of [`SitePlan`]s to the process's standard input, and an empty line when the run starts.
+//! The process writes an empty line once all are connected, and then one history event per line. It exits when its
 //! standard input closes, so it never outlives the supervisor.
 
 mod planning;
 mod private_round;
 mod process;
+mod rounds;
 mod supervisor;
 mod training;
 mod transport;

@@ -9,7 +9,7 @@ use moefed_client::{ChargeKind, ChargeTerms, PreparedSubmission, SubmissionInput
 use moefed_platform::process::generate_random_u64;
 
 use super::emit_event;
-use super::process::SimulatedSite;
+use super::rounds::SimulatedSite;
 use crate::history::{BackgroundRecord, Decision, SiteEvent, SubmissionKey, SyncRecord, get_unix_seconds};
 use crate::synthetic::NOISE_DEVIATION;
 use crate::workload::WorkloadSubmission;

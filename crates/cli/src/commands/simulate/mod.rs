@@ -5,6 +5,7 @@ mod workload_options;
 
 use std::fs::File;
 use std::io::Write;
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -69,13 +70,16 @@ pub struct SimulateCommand {
 }
 
 #[derive(clap::Args, Clone, Copy, Default)]
-pub(super) struct EncodingOptions {
+pub(super) struct SiteArguments {
     /// The encoding of deltas: lossless, raw, bf16, int8 or quantized
     #[arg(long, default_value = "lossless")]
     encoding: Encoding,
     /// The format of downloaded weights: f32, bf16 or quantized
     #[arg(long, value_name = "FORMAT", default_value = "f32")]
     weights_format: WeightsFormat,
+    /// The most site processes on this machine. Further sites share them [default: one for each site up to 500 sites, else one for each core]
+    #[arg(long, value_name = "COUNT")]
+    site_processes: Option<NonZeroUsize>,
 }
 
 impl SimulateCommand {
@@ -98,7 +102,7 @@ impl SimulateCommand {
             return Err(create_error(ExitStatus::BadInput, message));
         }
         let options = LocalOptions {
-            sites: create_site_options(self.workload.encodings, context)?,
+            sites: create_site_options(self.workload.site_arguments, context)?,
             node_count: self.nodes,
             zones,
             data_directory: self.data_dir,
@@ -120,9 +124,10 @@ fn get_timeout(context: &Context) -> Duration {
     context.timeout.unwrap_or(DEFAULT_TIMEOUT)
 }
 
-pub(super) fn create_site_options(encodings: EncodingOptions, context: &Context) -> Result<SiteOptions> {
-    let EncodingOptions { encoding, weights_format } = encodings;
-    Ok(SiteOptions { binary: std::env::current_exe()?, encoding, weights_format, timeout: get_timeout(context) })
+pub(super) fn create_site_options(site_arguments: SiteArguments, context: &Context) -> Result<SiteOptions> {
+    let SiteArguments { encoding, weights_format, site_processes: max_process_count } = site_arguments;
+    let (binary, timeout) = (std::env::current_exe()?, get_timeout(context));
+    Ok(SiteOptions { binary, encoding, weights_format, timeout, max_process_count })
 }
 
 pub(super) fn get_exit_status(report: &Report) -> ExitStatus {

@@ -124,7 +124,7 @@ impl RoleCommand {
                 print_state("created")
             }),
             Self::Sites { run, share, history } => run_role(async {
-                let options = create_site_options(run.workload.encodings, context)?;
+                let options = create_site_options(run.workload.site_arguments, context)?;
                 run.open_run(context)?.run_sites(share, &options, &history, || print_state("ready")).await
             }),
             Self::Observe { run, close_early, history } => run_role(async {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context as _, Result, ensure};
 use moefed_simulator::workload::{BuiltinOptions, BuiltinWorkload, Workload};
 
-use super::EncodingOptions;
+use super::SiteArguments;
 use crate::exit::{ExitStatus, create_error};
 
 #[derive(clap::Args)]
@@ -32,7 +32,7 @@ pub struct WorkloadOptions {
     #[command(flatten)]
     shape: ShapeOptions,
     #[command(flatten)]
-    pub(super) encodings: EncodingOptions,
+    pub(super) site_arguments: SiteArguments,
 }
 
 #[derive(clap::Args, Default, PartialEq)]
@@ -75,8 +75,8 @@ impl WorkloadOptions {
                     round_seconds,
                     seed: self.seed.unwrap_or(defaults.seed),
                     node_count,
-                    encoding: self.encodings.encoding,
-                    weights_format: self.encodings.weights_format,
+                    encoding: self.site_arguments.encoding,
+                    weights_format: self.site_arguments.weights_format,
                 })?
             }
             Err(builtin_names) => {
