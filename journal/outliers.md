@@ -39,3 +39,10 @@ With seed 0, the factors 10 and 100 gave the same verdicts. The default of 30 is
 
 A third of the sites with the same fault are taken for an intended change. Sites that the change refused lose that round's training:
 sending the same deltas again would need a second upload, and would arrive deferred.
+
+## One site's figure became every site's
+
+Simulation seed 7002124 of `--mistakes` merged a delta 40,000 times too large. An empty round had closed with two peers, one of them the refused
+faulty site, and a third of two peers is one, so the round's stored reference was the faulty figure. A later revert that undid another raised
+every site's figure to it. From feature level 5 on, a stored reference is a value that at least two sites reached. Storing only acknowledged figures
+would also have fixed this seed, but not an outlier that was merged unjudged in a first round.

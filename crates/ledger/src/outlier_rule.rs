@@ -7,7 +7,7 @@
 use std::cmp::Ordering;
 
 use moefed_protocol::magnitude::{SiteSize, SiteSizes, SubmissionSize, UsualSize};
-use moefed_protocol::{Outlier, OutlierMeasure, Settings, Version};
+use moefed_protocol::{FeatureLevel, Outlier, OutlierMeasure, Settings, Version};
 
 /// The reference is the value that one in this many other sites reaches.
 const SITES_PER_AGREEING_SITE: usize = 3;
@@ -93,10 +93,11 @@ impl Peers {
     }
 
     /// Returns the `learning_rate` at which the peers' RMS per unit of rate gives their RMS reference.
-    fn find_reference_rate(&self) -> Option<f64> {
+    fn find_reference_rate(&self, min_index: usize) -> Option<f64> {
         let max_rate = self.0.iter().filter_map(|peer| peer.learning_rate).reduce(f64::max)?;
         let scaled_peers = Self(self.0.clone()).scale_to_rate(max_rate, max_rate);
-        let ratio = self.find_rms_references()[0] / scaled_peers.find_rms_references()[0];
+        let find_rms = |peers: &Self| peers.find_reference_from(RMS_MEASURES[0], min_index);
+        let ratio = find_rms(self) / find_rms(&scaled_peers);
         Some(max_rate * ratio).filter(|rate| *rate > 0.0)
     }
 
@@ -107,9 +108,15 @@ impl Peers {
 
     /// Returns the value that a third of the peers reach, or 0 if none has a positive value.
     fn find_reference(&self, measure: Measure) -> f64 {
+        self.find_reference_from(measure, 0)
+    }
+
+    /// The same, but more than `min_index` peers must reach the value.
+    fn find_reference_from(&self, measure: Measure, min_index: usize) -> f64 {
         let mut values = self.list_positive_values(measure);
-        find_reference_index(values.len())
-            .map_or(0.0, |index| *values.select_nth_unstable_by(index, compare_descending).1)
+        let index =
+            find_reference_index(values.len()).map(|index| index.max(min_index)).filter(|it| *it < values.len());
+        index.map_or(0.0, |index| *values.select_nth_unstable_by(index, compare_descending).1)
     }
 
     fn list_positive_values(&self, measure: Measure) -> Vec<f64> {
@@ -275,10 +282,12 @@ pub(crate) fn remove_departed_sites(sizes: &mut SiteSizes) {
 }
 
 /// Measures each acknowledged site against the others. Only at the close do all figures come from one round.
-pub(crate) fn record_close(sizes: &mut SiteSizes, round: Version) {
+pub(crate) fn record_close(sizes: &mut SiteSizes, round: Version, level: FeatureLevel) {
+    // A revert gives these references to every site, so no site may set them alone.
+    let min_index = usize::from(level >= FeatureLevel::V5);
     let classes = [false, true].map(|has_noise| Peers::select(sizes, "", |size| size.has_noise() == has_noise));
-    let references = classes.each_ref().map(Peers::find_rms_references);
-    sizes.reference_rates.extend(classes[0].find_reference_rate().map(|rate| (round, rate)));
+    let references = classes.each_ref().map(|peers| RMS_MEASURES.map(|it| peers.find_reference_from(it, min_index)));
+    sizes.reference_rates.extend(classes[0].find_reference_rate(min_index).map(|rate| (round, rate)));
     let have_shares = classes.each_ref().map(|peers| peers.0.len() >= MIN_SITE_COUNT_FOR_SHARES);
     let reference_scales = classes.map(|peers| peers.find_reference(compute_peer_scale));
     for site in sizes.sites.values_mut() {
@@ -355,6 +364,23 @@ mod tests {
             (format!("site-{index}"), size)
         };
         SiteSizes { sites: (0..site_count).map(generate_site).collect(), ..SiteSizes::default() }
+    }
+
+    #[test]
+    fn undone_revert_does_not_give_one_sites_refused_figure_to_the_others() {
+        let mut sizes = SiteSizes::default();
+        let create_size = |rms| SubmissionSize { token_count: 100, rms, group_rms: rms, noise_deviation: None };
+        for (round, site, rms) in [(1, "north", 0.001), (1, "south", 0.001), (3, "faulty", 40.0)] {
+            while sizes.references.len() + 1 < round {
+                let closing_round = Version(sizes.references.len() as u64 + 1);
+                record_close(&mut sizes, closing_round, FeatureLevel::V5);
+            }
+            record_submission(&mut sizes, site, create_size(rms), None, site != "faulty");
+        }
+        record_close(&mut sizes, Version(3), FeatureLevel::V5);
+        restore_references(&mut sizes, Version(3));
+        let references = Peers::select(&sizes, "faulty", |_| true).find_rms_references();
+        assert_eq!(references, [f64::from(0.001f32); 2]);
     }
 
     #[test]

@@ -303,7 +303,7 @@ impl Ledger {
         if self.feature_level >= FeatureLevel::V4 {
             remove_departed_sites(&mut self.site_sizes);
         }
-        record_close(&mut self.site_sizes, round);
+        record_close(&mut self.site_sizes, round, self.feature_level);
         self.record_initial_rate();
         // A reservation concentrates a site's training on a few experts, whose deltas then grow.
         if have_reservations_changed {

@@ -149,8 +149,8 @@ impl SiteGroup {
             plans_by_process.entry(process_key).or_default().insert(site, plan);
         }
         let processes = plans_by_process.into_values().enumerate();
-        let processes =
-            processes.map(async |(index, plans)| launcher.start_process(index, &plans).await.map(|pipes| (plans, pipes)));
+        let processes = processes
+            .map(async |(index, plans)| launcher.start_process(index, &plans).await.map(|pipes| (plans, pipes)));
         let processes = try_join_all(processes).await?;
         Ok(Self { launcher, processes })
     }
@@ -158,8 +158,8 @@ impl SiteGroup {
     /// Runs every site's submissions, until they are published. It fails as soon as one site fails.
     pub async fn run(self, record_event: impl Fn(&Event) -> anyhow::Result<()>) -> anyhow::Result<()> {
         let processes = self.processes.into_iter().enumerate();
-        let processes =
-            processes.map(|(index, (plans, pipes))| supervise_process(&self.launcher, index, plans, pipes, &record_event));
+        let processes = processes
+            .map(|(index, (plans, pipes))| supervise_process(&self.launcher, index, plans, pipes, &record_event));
         try_join_all(processes).await.map(drop)
     }
 }
@@ -173,7 +173,8 @@ async fn supervise_process(
 ) -> anyhow::Result<()> {
     pipes.input.write_all(b"\n").await?;
     while let Some(line) = pipes.output.next_line().await? {
-        let event = serde_json::from_str(&line).with_context(|| format!("invalid event from sites {:?}", plans.keys()))?;
+        let event =
+            serde_json::from_str(&line).with_context(|| format!("invalid event from sites {:?}", plans.keys()))?;
         record_event(&event)?;
         let Event::Site(SubmissionKey { round, site }, event) = event else { continue };
         let plan = plans.get_mut(&site).with_context(|| format!("unexpected event from site {site}"))?;
