@@ -4,6 +4,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use moefed_package::PackageError;
 use moefed_platform::ConfigError;
 use moefed_protocol::{ApiError, ErrorCode, SubmissionId, Version};
 
@@ -40,6 +41,15 @@ pub enum ClientError {
 impl From<ConfigError> for ClientError {
     fn from(error: ConfigError) -> Self {
         Self::InvalidInput(error.to_string())
+    }
+}
+
+impl From<PackageError> for ClientError {
+    fn from(error: PackageError) -> Self {
+        match error {
+            PackageError::Invalid(_) => Self::InvalidInput(error.to_string()),
+            PackageError::Storage { path, cause } => Self::Storage { path, cause },
+        }
     }
 }
 

@@ -10,6 +10,7 @@ mod connection;
 mod error;
 mod evaluations;
 mod options;
+mod package_client;
 mod privacy;
 mod receipts;
 mod site;
@@ -23,6 +24,7 @@ pub use admin::{
 };
 pub use error::{ClientError, Result};
 pub use options::{ClientOptions, Event, Observer};
+pub use package_client::PackageClient;
 pub use privacy::{
     Charge, ChargeKind, ChargeTerms, ExpertSummary, Floors, NoisySumBuilder, PrivacyLog, PrivacyLogEntry,
     PrivacyLogSummary, PrivacySettings, RecordCount, RecordCounts, ReportLogEntry, Withheld, check_exact_release,

@@ -175,6 +175,9 @@ pub struct SiteConfig {
     pub privacy: PrivacyConfig,
     #[serde(default, skip_serializing_if = "crate::is_default")]
     pub agent: AgentConfig,
+    /// Only the hospital adds these: no moefed command writes them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub reviewers: Vec<crate::package::Reviewer>,
 }
 
 impl SiteConfig {

@@ -329,6 +329,7 @@ impl LockedDeployment {
                 connection,
                 privacy,
                 agent: Default::default(),
+                reviewers: Vec::new(),
             };
             if path.try_exists()? {
                 config = SiteConfig { token: config.token, ..load_config(path)? };

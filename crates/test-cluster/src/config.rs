@@ -87,6 +87,7 @@ pub fn build_site_config(site: &str, connection: ConnectionConfig) -> SiteConfig
         connection,
         privacy: PrivacyMode::Consortium.into(),
         agent: Default::default(),
+        reviewers: Vec::new(),
     }
 }
 

@@ -6,6 +6,7 @@ mod bootstrap;
 mod known_accounts;
 mod model;
 mod model_files;
+mod packages;
 mod restore;
 mod round_export;
 mod study;

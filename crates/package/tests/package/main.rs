@@ -1,0 +1,6 @@
+mod approvals;
+mod contents;
+mod failure_logs;
+mod fixtures;
+mod review;
+mod untrusted_archives;
