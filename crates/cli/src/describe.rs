@@ -100,6 +100,11 @@ pub fn describe_action(action: &AdminAction) -> String {
         }
         AdminAction::SetAccountState { name, state } => format!("set account {name} to {}", format_variant(state)),
         AdminAction::RotateToken { name, .. } => format!("rotate the token of {name}"),
+        AdminAction::CreateStudy { name } => format!("create study {name}"),
+        AdminAction::DeleteStudy { name, .. } => format!("delete study {name}"),
+        AdminAction::SetStudySites { sites: None } => "admit every site to the study".into(),
+        AdminAction::SetStudySites { sites: Some(sites) } => format!("limit the study to {} sites", sites.len()),
+        AdminAction::SetStudyOperators { operators } => format!("set the study's operators to {operators:?}"),
         AdminAction::ConfirmRestore => "confirm the restore".into(),
         AdminAction::AddNode { node } => format!("add node {}", node.name),
         AdminAction::DrainNode { name } => format!("drain node {name}"),

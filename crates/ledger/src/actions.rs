@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use moefed_protocol::admin::{ActionRecord, ActionRequest, AdminAction, Role};
+use moefed_protocol::study::StudyMembers;
 use moefed_protocol::{ApiError, FeatureLevel, Hash, Settings, Version};
 use moefed_record::encode_message;
 use serde::{Deserialize, Serialize};
@@ -80,7 +81,10 @@ impl Ledger {
         if let Some((time_ms, version)) = first_result {
             return Ok(Outcome::Action(ActionRecord { request_id, operator, time_ms, action, version }));
         }
-        self.accounts.check_role(&operator, Role::Operator)?;
+        if action.is_cluster_wide() || matches!(action, AdminAction::SetStudyOperators { .. }) {
+            self.accounts.check_role(&operator, Role::Operator)?;
+        }
+        self.check_operator(&operator)?;
         self.check_expected_settings(expected_settings.as_deref())?;
         let version = self.perform_action(&action, time_ms, archive)?;
         let record = ActionRecord { request_id, operator, time_ms, action, version };
@@ -150,6 +154,14 @@ impl Ledger {
                 self.change_account(name, |accounts| accounts.rotate_token(name, *token_hash))?;
             }
             AdminAction::ConfirmRestore => self.confirm_restore(time_ms),
+            AdminAction::CreateStudy { .. } => return Err(ApiError::invalid_input("POST /v1/studies creates a study")),
+            AdminAction::DeleteStudy { name, id } => self.delete_study(name, *id, archive)?,
+            AdminAction::SetStudySites { sites } => {
+                self.set_members(StudyMembers { sites: sites.clone(), ..self.members.clone() })?;
+            }
+            AdminAction::SetStudyOperators { operators } => {
+                self.set_members(StudyMembers { operators: operators.clone(), ..self.members.clone() })?;
+            }
             AdminAction::AddNode { node } => self.add_node(node)?,
             AdminAction::DrainNode { name } => self.retire_node(name, NodeState::Draining)?,
             AdminAction::RemoveNode { name } => self.retire_node(name, NodeState::Removing)?,

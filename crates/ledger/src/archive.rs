@@ -1,9 +1,10 @@
 //! The keys and encoding of the immutable records that leave the ledger's state. Each key is written once,
-//! and only those of manifests are deleted.
+//! and only those of manifests and of deleted studies are deleted.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use moefed_protocol::{SubmissionId, Version};
+use moefed_protocol::{StudyIndex, SubmissionId, Version};
 use moefed_record::{RecordError, decode_record, encode_record};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -60,6 +61,17 @@ pub(crate) fn is_action_key(key: &str) -> bool {
 /// The key of the [`moefed_protocol::ManifestSummary`] of a submission whose round is published and retained.
 pub fn format_manifest_key(id: SubmissionId) -> String {
     format!("manifest-{id}")
+}
+
+/// Returns the key under which the cluster's archive holds the record `key` of `study`.
+pub fn format_study_key(study: StudyIndex, key: &str) -> Cow<'_, str> {
+    if study == StudyIndex::DEFAULT { key.into() } else { format!("{study}/{key}").into() }
+}
+
+/// The inverse of [`format_study_key`].
+pub fn parse_study_key(key: &str) -> (StudyIndex, &str) {
+    let parts = key.split_once('/').and_then(|(study, key)| Some((study.parse().ok()?, key)));
+    parts.unwrap_or((StudyIndex::DEFAULT, key))
 }
 
 pub fn encode_value(value: &impl Serialize) -> Vec<u8> {

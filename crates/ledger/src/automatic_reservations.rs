@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use moefed_protocol::admin::Role;
 use moefed_protocol::fit::FitReport;
 use moefed_protocol::instructions::{Reservation, ReservationMode, validate_reservations};
 use moefed_protocol::routers::{choose_mask_method, count_automatic_experts, list_routers};
@@ -163,7 +162,7 @@ impl Ledger {
 
     /// A report that is repeated, or no longer needed, has no effect.
     pub(crate) fn report_fit(&mut self, site: String, report: FitReport) -> Response {
-        self.accounts.check_role(&site, Role::Site)?;
+        self.check_site(&site)?;
         report.validate(self.layout.as_ref().expect("an open cluster has a layout"))?;
         if report.version > self.latest_version {
             return Err(ApiError::invalid_input(format!("version {} is not published", report.version)));
@@ -185,7 +184,7 @@ impl Ledger {
 
     /// Returns the large sites' reference and the small sites, among the active sites without a reservation.
     fn compare_site_sizes(&self) -> Option<(Reference, Vec<String>)> {
-        let is_active = |site: &str| self.accounts.check_role(site, Role::Site).is_ok() && !self.has_reservation(site);
+        let is_active = |site: &str| self.check_site(site).is_ok() && !self.has_reservation(site);
         let fits = Vec::from_iter(self.site_fits.iter().filter(|(site, _)| is_active(site)));
         let sizes = fits.iter().map(|(_, fit)| f64::from(fit.report.record_count));
         let mean_size = sizes.clone().map(|size| size * size).sum::<f64>() / sizes.sum::<f64>();

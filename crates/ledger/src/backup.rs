@@ -57,7 +57,7 @@ impl Ledger {
             created_at_ms: time_ms,
             layout: self.layout.as_deref().expect("an open cluster has a layout").clone(),
             settings: self.settings.clone(),
-            accounts: self.iterate_accounts().cloned().collect(),
+            accounts: self.iterate_accounts().filter(|_| self.is_default_study()).cloned().collect(),
             first_version: self.first_version,
             version: self.latest_version,
             pinned_versions: self.pinned_versions.clone(),
@@ -76,9 +76,19 @@ impl Ledger {
                 .map(|(round, sites)| (*round, sites.clone()))
                 .collect(),
             timeline_ids: self.timelines.random_ids.clone(),
-            revoked_token_hashes: self.get_revoked_token_hashes().clone(),
-            known_nodes: self.list_known_nodes(),
-            site_privacy: self.privacy.sites.clone(),
+            revoked_token_hashes: self
+                .get_revoked_token_hashes()
+                .iter()
+                .filter(|_| self.is_default_study())
+                .copied()
+                .collect(),
+            known_nodes: if self.is_default_study() { self.list_known_nodes() } else { Vec::new() },
+            site_privacy: self.list_latest_charges(),
+            study: self.study_name.clone(),
+            members: self.members.clone(),
+            named_studies: (self.studies.by_index.values().filter(|study| study.is_open()))
+                .map(|study| study.get_study_name().into())
+                .collect(),
             site_sizes: (self.feature_level >= FeatureLevel::V3).then(|| self.site_sizes.clone()),
         })
     }

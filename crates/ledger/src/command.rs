@@ -11,9 +11,10 @@ use moefed_protocol::backup::Restore;
 use moefed_protocol::evaluation::MetricReport;
 use moefed_protocol::fit::FitReport;
 use moefed_protocol::privacy::SitePrivacy;
+use moefed_protocol::study::NewStudy;
 use moefed_protocol::{
     ApiError, FeatureLevel, Hash, Magnitude, Manifest, ManifestSummary, NodeId, Receipt, RequiredLevel, StripeIndex,
-    SubmissionId, Version, combine_levels,
+    StudyIndex, SubmissionId, TimelineId, Version, combine_levels,
 };
 use serde::{Deserialize, Serialize};
 
@@ -154,6 +155,17 @@ pub enum Operation {
         round: Version,
         stripe_bytes: Vec<u64>,
     },
+    /// Applies `operation` to a named study. Without this wrapper it applies to the default study.
+    InStudy {
+        study: StudyIndex,
+        operation: Box<Operation>,
+    },
+    /// Adds a named study, whose records and weights must be imported before it opens.
+    CreateStudy {
+        operator: String,
+        study: Arc<NewStudy>,
+        timeline: TimelineId,
+    },
 }
 
 /// No pattern has `..`, so a new field does not compile until its level is given here.
@@ -187,6 +199,8 @@ impl RequiredLevel for Operation {
             Self::RaiseFeatureLevel { feature_level: _ } => FeatureLevel::V1,
             Self::WitnessCharges { site, privacy } => combine_levels!(V3, site, privacy),
             Self::ReportFit { site, report } => combine_levels!(V5, site, report),
+            Self::InStudy { study: _, operation } => combine_levels!(V5, operation),
+            Self::CreateStudy { operator, study, timeline } => combine_levels!(V5, operator, study, timeline),
             Self::SetStudyReadOnly => FeatureLevel::V4,
             Self::StartPeriod { round } => combine_levels!(V5, round),
             Self::DeclareStorage(_) | Self::SetLeases(_) => FeatureLevel::V5,
@@ -207,6 +221,44 @@ impl Operation {
             FeatureLevel::V1 => self,
             _ => Self::Initialize { feature_level, operation: Box::new(self) },
         }
+    }
+
+    /// Returns the entry that applies this operation to `study`, or to the cluster if it concerns no single study.
+    pub fn wrap_in_study(self, study: StudyIndex) -> Self {
+        match self {
+            _ if study == StudyIndex::DEFAULT => self,
+            Self::CheckToken { token_hash, operation } => {
+                Self::CheckToken { token_hash, operation: operation.wrap_in_study(study).into() }
+            }
+            _ if self.is_cluster_wide() => self,
+            _ => Self::InStudy { study, operation: self.into() },
+        }
+    }
+
+    /// Returns the study and the operation inside any `CheckToken` and `InStudy`.
+    pub fn unwrap_study(&self) -> (StudyIndex, &Self) {
+        match self {
+            Self::CheckToken { operation, .. } => operation.unwrap_study(),
+            Self::InStudy { study, operation } => (*study, operation),
+            _ => (StudyIndex::DEFAULT, self),
+        }
+    }
+
+    pub(crate) fn is_cluster_wide(&self) -> bool {
+        matches!(self, Self::ExecuteAction { request, .. } if request.action.is_cluster_wide())
+            || matches!(
+                self,
+                Self::Initialize { .. }
+                    | Self::CheckToken { .. }
+                    | Self::InStudy { .. }
+                    | Self::CreateCluster(_)
+                    | Self::RestoreCluster(_)
+                    | Self::CreateStudy { .. }
+                    | Self::RaiseFeatureLevel { .. }
+                    | Self::SetNodeFailed { .. }
+                    | Self::SetSilentNodes(_)
+                    | Self::DeclareStorage(_)
+            )
     }
 
     pub(crate) fn requires_open_cluster(&self) -> bool {

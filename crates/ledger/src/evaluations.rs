@@ -4,7 +4,6 @@
 
 use std::collections::BTreeMap;
 
-use moefed_protocol::admin::Role;
 use moefed_protocol::evaluation::{BestVersion, MAX_REPORT_AGE, MetricReport, SiteMetrics, check_metric_count};
 use moefed_protocol::{ApiError, ErrorCode, Version, is_default};
 use serde::{Deserialize, Serialize};
@@ -53,7 +52,7 @@ impl Ledger {
     /// A metric that the site has already reported for this version is replaced. A `sequence` that does not exceed the
     /// site's last one is a conflict, so a delayed retry changes nothing.
     pub(crate) fn report_metrics(&mut self, site: String, report: MetricReport, sequence: Option<u64>) -> Response {
-        self.accounts.check_role(&site, Role::Site)?;
+        self.check_site(&site)?;
         report.validate()?;
         let version = report.version;
         if version > self.latest_version {

@@ -3,6 +3,8 @@
 //! At each level, every release that supports it gives the same bytes for the state, the responses and the archive.
 //! The level never decreases, so a check against a local ledger of any age is safe.
 
+use std::sync::Arc;
+
 use moefed_protocol::{ApiError, FeatureLevel, RequiredLevel};
 
 use crate::state::create_conflict;
@@ -33,7 +35,9 @@ impl Ledger {
             if feature_level >= FeatureLevel::V3 {
                 self.version_series.record_upgrade(self.latest_version);
             }
-            self.get_open_round_mut().feature_level = feature_level.get_merge_level();
+            if let Some(round) = self.rounds.get_mut(&self.open_round) {
+                round.feature_level = feature_level.get_merge_level();
+            }
             self.settings = self.settings.upgrade_to(feature_level);
             self.record_offered_rates();
             if previous_level < FeatureLevel::V3 {
@@ -44,6 +48,9 @@ impl Ledger {
                 self.begin_archive_indexing(first_scored_version);
                 self.thin_version_series();
                 self.choose_voters();
+            }
+            for study in self.studies.by_index.values_mut() {
+                Arc::make_mut(study).raise_feature_level(feature_level)?;
             }
         }
         Ok(Outcome::Applied)

@@ -16,6 +16,12 @@ impl Ledger {
             self.check_account();
             self.check_tokens();
         }
+        for study in self.studies.by_index.values() {
+            assert!(study.accounts.is_copy_of(&self.accounts), "study {} has old accounts", study.get_study_name());
+            assert!(study.nodes.is_copy_of(&self.nodes), "study {} has old nodes", study.get_study_name());
+            study.check_placement();
+            study.check_invariants();
+        }
     }
 
     fn check_tokens(&self) {

@@ -7,7 +7,6 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use moefed_protocol::admin::Role;
 use moefed_protocol::instructions::{Reservation, partition_reserved_experts};
 use moefed_protocol::privacy::{MergedNoise, NoisySum};
 use moefed_protocol::{ExpertIndex, FeatureLevel, Version};
@@ -91,7 +90,7 @@ impl Ledger {
     fn iterate_peer_steps(&self) -> impl Iterator<Item = (&String, PeerStep)> {
         let first_pooled_round = self.latest_version.max(self.get_republished_version().get_next());
         self.privacy.last_steps.iter().map(move |(site, step)| {
-            let is_active = self.accounts.check_role(site, Role::Site).is_ok();
+            let is_active = self.check_site(site).is_ok();
             let continues = step.round.0 + u64::from(step.remaining_steps) > self.open_round.0;
             let is_expected = is_active && step.round >= self.latest_version && continues;
             (

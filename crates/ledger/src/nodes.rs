@@ -113,7 +113,7 @@ impl Ledger {
             Some(record) if record.spec == *spec => record.state = NodeState::Active,
             _ => self.insert_node(spec.clone())?,
         }
-        self.placement.epoch += 1;
+        self.advance_placement_epochs();
         self.choose_voters();
         Ok(())
     }
@@ -130,7 +130,7 @@ impl Ledger {
             )));
         }
         record.state = record.state.max(state);
-        self.placement.epoch += 1;
+        self.advance_placement_epochs();
         self.choose_voters();
         self.remove_empty_nodes();
         Ok(())
@@ -144,11 +144,21 @@ impl Ledger {
         Ok(Outcome::Applied)
     }
 
-    fn remove_empty_nodes(&mut self) {
-        let is_removable = |id: &NodeId, record: &mut NodeRecord| {
-            record.state == NodeState::Removing && !self.placement.stripes.iter().any(|stripe| stripe.is_held_by(*id))
+    /// Makes the clients of every study reload the nodes.
+    fn advance_placement_epochs(&mut self) {
+        self.placement.epoch += 1;
+        self.studies.by_index.values_mut().for_each(|study| Arc::make_mut(study).placement.epoch += 1);
+    }
+
+    /// In a named study it does nothing, and the default study calls it after the entry.
+    pub(crate) fn remove_empty_nodes(&mut self) {
+        let is_held = |node| {
+            self.iterate_studies()
+                .any(|(_, study)| study.placement.stripes.iter().any(|stripe| stripe.is_held_by(node)))
         };
-        for (id, record) in self.nodes.extract_if(.., is_removable) {
+        let leaving_nodes = self.nodes.values().filter(|it| it.state == NodeState::Removing && self.is_default_study());
+        for id in Vec::from_iter(leaving_nodes.map(|record| record.spec.id).filter(|node| !is_held(*node))) {
+            let record = self.nodes.remove(&id).expect("the id is that of a member");
             self.removed_nodes.insert(id);
             self.removed_node_specs.extend((self.feature_level >= FeatureLevel::V4).then_some(record.spec));
         }

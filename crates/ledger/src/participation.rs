@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use moefed_protocol::FeatureLevel;
-use moefed_protocol::admin::{AccountState, Role};
+use moefed_protocol::admin::AccountState;
 use moefed_protocol::round::Refusal;
 
 use crate::{Ledger, Round};
@@ -14,8 +14,7 @@ pub const MAX_REFUSALS_PER_ROUND: usize = 8;
 impl Ledger {
     /// Returns false while rounds are paused or finished, and once every site that has submitted has ended its campaign.
     pub fn expects_submissions(&self) -> bool {
-        let mut sites =
-            self.get_site_privacy().keys().filter(|site| self.accounts.check_role(site, Role::Site).is_ok()).peekable();
+        let mut sites = self.get_site_privacy().keys().filter(|site| self.check_site(site).is_ok()).peekable();
         let has_work = sites.peek().is_none() || sites.any(|site| !self.is_between_campaigns(site));
         self.is_open() && !self.is_paused && !self.is_finished() && has_work
     }
@@ -50,8 +49,8 @@ impl Ledger {
             return BTreeMap::new();
         }
         let counted_sites = BTreeSet::from_iter(round.submissions.iter().map(|id| &self.submissions[id].manifest.site));
-        self.iterate_accounts()
-            .filter(|account| account.spec.role == Role::Site && !counted_sites.contains(&account.spec.name))
+        self.iterate_sites()
+            .filter(|account| !counted_sites.contains(&account.spec.name))
             .map(|account| (account.spec.name.clone(), account.state))
             .collect()
     }

@@ -86,7 +86,7 @@ impl Planner {
     /// Returns `None` until the cluster is open. A node without an entry in `capacities` is down, and gets no stripe.
     pub fn new(ledger: &Ledger, capacities: BTreeMap<NodeId, Capacity>) -> Option<Self> {
         let layout = ledger.layout.clone().filter(|_| ledger.is_open())?;
-        let (placement, nodes) = (ledger.placement.clone(), ledger.nodes.clone());
+        let (placement, nodes) = (ledger.placement.clone(), BTreeMap::clone(&ledger.nodes));
         let (replaceable_nodes, unreachable_sources, recently_unlinked_nodes) = Default::default();
         let budget = StorageBudget::new(ledger);
         Some(Self {

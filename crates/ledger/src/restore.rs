@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use moefed_protocol::admin::{
-    AccountSpec, AccountState, ActionRecord, AdminAction, Genesis, OPERATOR_NAME, Role, find_bootstrap_operator,
+    AccountSpec, AccountState, ActionRecord, AdminAction, OPERATOR_NAME, Role, find_bootstrap_operator,
 };
 use moefed_protocol::backup::{Restore, format_version_key};
 use moefed_protocol::round::{RoundRecord, compute_version_hash};
@@ -70,7 +70,50 @@ impl Ledger {
         feature_level: FeatureLevel,
         archive: &mut ArchiveRecords,
     ) -> Result<Self, ApiError> {
-        let (backup, version) = (&restore.backup, restore.version);
+        let backup = &restore.backup;
+        if let Some(study) = &backup.study {
+            return Err(ApiError::invalid_input(format!("the backup is of study {study}, and has no accounts")));
+        }
+        let accounts = Vec::from_iter(backup.accounts.iter().map(|account| account.spec.clone()));
+        let mut ledger = Self::create_cluster(&backup.cluster_id, &restore.nodes, &accounts, feature_level)?;
+        for account in &backup.accounts {
+            ledger.accounts.set_state(&account.spec.name, account.state)?;
+        }
+        ledger.genesis_hash = Some(compute_restore_hash(restore));
+        ledger.members = backup.members.clone();
+        ledger.former_nodes = restore.former_nodes.clone();
+        ledger.load_backup(restore, archive)?;
+        ledger.accounts.revoke_tokens(&backup.revoked_token_hashes);
+        let Some(timeline) = restore.timeline else {
+            return ledger.authorize_caller(restore.operator_token_hash).map(|()| ledger);
+        };
+        let operator = ledger.authenticate_token(&restore.operator_token_hash)?.spec.name.clone();
+        ledger.accounts.check_role(&operator, Role::Operator)?;
+        ledger.timelines.random_ids.insert(restore.version, timeline);
+        ledger.timelines.unconfirmed_restore =
+            Some(UnconfirmedRestore { operator, backup_created_at_ms: backup.created_at_ms });
+        Ok(ledger)
+    }
+
+    /// Fills a new named study from the backup of any study of this cluster.
+    pub(crate) fn restore_study(
+        &mut self,
+        restore: &Restore,
+        time_ms: u64,
+        archive: &mut ArchiveRecords,
+    ) -> Result<(), ApiError> {
+        if restore.backup.cluster_id != self.cluster_id || !restore.later_actions.is_empty() {
+            let message = format!("expected a backup of cluster {}, and no later_actions", self.cluster_id);
+            return Err(ApiError::invalid_input(message));
+        }
+        self.load_backup(restore, archive)?;
+        self.archive_restore(restore, time_ms, archive);
+        Ok(())
+    }
+
+    /// Takes the study's part of the backup.
+    fn load_backup(&mut self, restore: &Restore, archive: &mut ArchiveRecords) -> Result<(), ApiError> {
+        let (backup, version, feature_level) = (&restore.backup, restore.version, self.feature_level);
         if version <= backup.version || version > MAX_RESTORED_VERSION {
             return Err(ApiError::invalid_input(format!(
                 "version is {version}, expected above the backup's version {} and at most {MAX_RESTORED_VERSION}",
@@ -82,22 +125,8 @@ impl Ledger {
             check_hash_count(hashes, backup.layout.get_stripe_count()).map(|()| hashes)
         };
         let published_hashes = get_hashes(&restore.reverted_to.unwrap_or(backup.version))?;
-        let genesis = Genesis {
-            cluster_id: backup.cluster_id.clone(),
-            layout: backup.layout.clone(),
-            stripe_hashes: published_hashes.to_vec(),
-            nodes: restore.nodes.clone(),
-            accounts: backup.accounts.iter().map(|account| account.spec.clone()).collect(),
-            settings: backup.settings.upgrade_to(feature_level),
-            previous_study: None,
-            timeline: None,
-        };
-        let mut ledger = Self::from_genesis(&genesis, feature_level)?;
-        for account in &backup.accounts {
-            ledger.accounts.set_state(&account.spec.name, account.state)?;
-        }
-        ledger.genesis_hash = Some(compute_restore_hash(restore));
-        ledger.versions = [(version, published_hashes.into())].into();
+        self.initialize_model(&backup.layout, published_hashes, &backup.settings.upgrade_to(feature_level))?;
+        self.versions = [(version, published_hashes.into())].into();
         let mut deferred_keys = Vec::new();
         for retained_version in backup
             .pinned_versions
@@ -109,57 +138,47 @@ impl Ledger {
                 && backup.stripe_hashes.get(retained_version).is_some_and(Vec::is_empty)
             {
                 // No weights have this hash, so no node takes the version as complete before its import.
-                ledger.versions.insert(*retained_version, vec![Hash::default(); published_hashes.len()].into());
+                self.versions.insert(*retained_version, vec![Hash::default(); published_hashes.len()].into());
                 deferred_keys.push(format_version_key(*retained_version));
             } else {
-                ledger.versions.insert(*retained_version, get_hashes(retained_version)?.into());
+                self.versions.insert(*retained_version, get_hashes(retained_version)?.into());
             }
         }
-        ledger.pinned_versions = backup.pinned_versions.range(..=backup.version).copied().collect();
-        ledger.restores = backup.restores.clone();
-        ledger.restores.insert(version, backup.version);
-        ledger.skip_to_version(version);
-        ledger.first_version = backup.first_version;
-        ledger.earlier_first_versions = backup.earlier_first_versions.clone();
-        (ledger.is_finished, ledger.is_paused) = (backup.is_finished, backup.is_finished);
-        ledger.actions.action_count = backup.action_count;
-        ledger.evaluations.first_version = backup.archive_keys.iter().filter_map(|key| parse_evaluation_key(key)).min();
-        ledger.evaluations.final_best =
-            backup.best_version.clone().filter(|best| ledger.versions.contains_key(&best.version));
-        backup.other_best_versions.iter().for_each(|(criterion, best)| ledger.resume_search(criterion, best.clone()));
-        ledger.migrate_best_version();
-        ledger.evaluations.best_versions.first_versions = backup.search_first_versions.clone();
+        self.pinned_versions = backup.pinned_versions.range(..=backup.version).copied().collect();
+        self.restores = backup.restores.clone();
+        self.restores.insert(version, backup.version);
+        self.skip_to_version(version);
+        self.first_version = backup.first_version;
+        self.earlier_first_versions = backup.earlier_first_versions.clone();
+        (self.is_finished, self.is_paused) = (backup.is_finished, backup.is_finished);
+        self.actions.action_count = backup.action_count;
+        self.evaluations.first_version = backup.archive_keys.iter().filter_map(|key| parse_evaluation_key(key)).min();
+        self.evaluations.final_best =
+            backup.best_version.clone().filter(|best| self.versions.contains_key(&best.version));
+        backup.other_best_versions.iter().for_each(|(criterion, best)| self.resume_search(criterion, best.clone()));
+        self.migrate_best_version();
+        self.evaluations.best_versions.first_versions = backup.search_first_versions.clone();
         if let Some(target) = restore.reverted_to {
-            ledger.exclude_reverted_versions(version, target);
+            self.exclude_reverted_versions(version, target);
         }
-        if !ledger.iterate_archive_keys(backup.version).eq(backup.archive_keys.iter().cloned()) {
+        if !self.iterate_archive_keys(backup.version).eq(backup.archive_keys.iter().cloned()) {
             return Err(ApiError::invalid_input("archive_keys does not match the backup's versions and action_count"));
         }
-        ledger.missing_archive_keys = BTreeSet::from_iter(backup.archive_keys.iter().cloned().chain(deferred_keys));
+        self.missing_archive_keys = BTreeSet::from_iter(backup.archive_keys.iter().cloned().chain(deferred_keys));
         let damaged_records =
-            restore.damaged_records.iter().filter(|(key, _)| ledger.missing_archive_keys.contains(*key));
-        ledger.lost_records = Arc::new(damaged_records.map(|(key, hash)| (key.clone(), Some(*hash))).collect());
-        ledger.privacy.sites = backup.site_privacy.clone();
-        ledger.merged_outliers = backup.merged_outliers.clone();
-        ledger.former_nodes = restore.former_nodes.clone();
-        ledger.repeat_actions(&restore.later_actions, archive);
+            restore.damaged_records.iter().filter(|(key, _)| self.missing_archive_keys.contains(*key));
+        self.lost_records = Arc::new(damaged_records.map(|(key, hash)| (key.clone(), Some(*hash))).collect());
+        self.privacy.sites = backup.site_privacy.clone();
+        self.merged_outliers = backup.merged_outliers.clone();
+        self.repeat_actions(&restore.later_actions, archive);
         match &backup.site_sizes {
-            Some(site_sizes) => ledger.site_sizes = site_sizes.clone(),
+            Some(site_sizes) => self.site_sizes = site_sizes.clone(),
             None if feature_level >= FeatureLevel::V4 && has_later_level_3_settings(restore) => {}
-            None => ledger.migrate_outlier_factor(),
+            None => self.migrate_outlier_factor(),
         }
-        restore.reverted_to.into_iter().for_each(|target| ledger.revert_sizes(target));
-        ledger.timelines.random_ids = backup.timeline_ids.clone();
-        ledger.accounts.revoke_tokens(&backup.revoked_token_hashes);
-        let Some(timeline) = restore.timeline else {
-            return ledger.authorize_caller(restore.operator_token_hash).map(|()| ledger);
-        };
-        let operator = ledger.authenticate_token(&restore.operator_token_hash)?.spec.name.clone();
-        ledger.accounts.check_role(&operator, Role::Operator)?;
-        ledger.timelines.random_ids.insert(version, timeline);
-        ledger.timelines.unconfirmed_restore =
-            Some(UnconfirmedRestore { operator, backup_created_at_ms: backup.created_at_ms });
-        Ok(ledger)
+        restore.reverted_to.into_iter().for_each(|target| self.revert_sizes(target));
+        self.timelines.random_ids = backup.timeline_ids.clone();
+        Ok(())
     }
 
     /// Applies the revocations of a repeated `restore`, which may be more than those of its first request.
@@ -252,6 +271,22 @@ impl Ledger {
         self.accounts.check_role(OPERATOR_NAME, Role::Operator)
     }
 
+    fn archive_restore(&self, restore: &Restore, time_ms: u64, archive: &mut ArchiveRecords) {
+        let record = RoundRecord {
+            round: restore.version,
+            policy: self.settings.policy,
+            reverted_to: restore.reverted_to.or(Some(restore.backup.version)),
+            opened_at_ms: time_ms,
+            due_at_ms: Some(time_ms),
+            closed_at_ms: Some(time_ms),
+            published_at_ms: Some(time_ms),
+            feature_level: self.feature_level.get_merge_level(),
+            version_hash: Some(compute_version_hash(&self.versions[&restore.version])),
+            ..RoundRecord::default()
+        };
+        archive.push((format_round_key(restore.version), encode_value(&record)));
+    }
+
     pub(crate) fn restore_cluster(
         &mut self,
         restore: &Restore,
@@ -267,19 +302,7 @@ impl Ledger {
         let message = "the cluster already exists on these nodes: stop all of them, and empty their data directories";
         if result.ok().filter(|_| !has_later_round).ok_or_else(|| create_conflict(message))? {
             archive.extend(action_records);
-            let record = RoundRecord {
-                round: restore.version,
-                policy: self.settings.policy,
-                reverted_to: restore.reverted_to.or(Some(restore.backup.version)),
-                opened_at_ms: time_ms,
-                due_at_ms: Some(time_ms),
-                closed_at_ms: Some(time_ms),
-                published_at_ms: Some(time_ms),
-                feature_level: feature_level.get_merge_level(),
-                version_hash: Some(compute_version_hash(&self.versions[&restore.version])),
-                ..RoundRecord::default()
-            };
-            archive.push((format_round_key(restore.version), encode_value(&record)));
+            self.archive_restore(restore, time_ms, archive);
         } else if restore.timeline.is_some() {
             self.revoke_further_tokens(restore)?;
         } else if self.feature_level >= FeatureLevel::V4 && !self.is_open() {

@@ -3,15 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use moefed_protocol::admin::{Account, Genesis, Role};
-use moefed_protocol::limits::validate_name;
+use moefed_protocol::admin::{Account, AccountSpec, Genesis, Role};
+use moefed_protocol::limits::{REPLICA_COUNT, validate_name};
 use moefed_protocol::magnitude::SiteSizes;
+use moefed_protocol::study::StudyMembers;
 use moefed_protocol::{
     ApiError, ErrorCode, FeatureLevel, Hash, ModelLayout, NodeId, NodeSpec, Outlier, Placement, RefusalReason,
     Settings, SubmissionId, Version, is_default,
 };
 use moefed_record::encode_message;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::accounts::Accounts;
 use crate::actions::ActionLog;
@@ -25,23 +26,42 @@ use crate::privacy::PrivacyState;
 use crate::receipts::create_duplicate_refusal;
 use crate::reservations::FormerReservations;
 use crate::rounds::Revert;
+use crate::shared::Shared;
 use crate::storage::StorageAccount;
+use crate::studies::Studies;
 use crate::timelines::Timelines;
 use crate::training_configs::OfferedRates;
 use crate::version_series::VersionSeries;
-use crate::{BaseHistory, Command, NodeRecord, Operation, Outcome, Response, Round, SubmissionRecord};
+use crate::{BaseHistory, Command, NodeRecord, NodeState, Operation, Outcome, Response, Round, SubmissionRecord};
 
+/// One study, with the cluster's accounts and nodes. The default study's is the replicated state: it owns those, and
+/// contains the [named studies](crate::studies).
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default)]
+#[serde(default, remote = "Self")]
 pub struct Ledger {
     pub(crate) cluster_id: String,
+    /// `None` in the default study.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) study_name: Option<String>,
+    #[serde(skip_serializing_if = "is_default")]
+    pub(crate) members: StudyMembers,
+    #[serde(skip_serializing_if = "is_default")]
+    pub(crate) studies: Studies,
+    /// The disk space that the other studies claim.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(crate) withheld_bytes: BTreeMap<NodeId, u64>,
+    /// In a named study, the size of one version and the space that its import takes on each node.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(crate) import_bytes: (u64, BTreeMap<NodeId, u64>),
     /// The hash of the command that created the cluster, by which a retry of it is recognized.
     pub(crate) genesis_hash: Option<Hash>,
     pub(crate) layout: Option<Arc<ModelLayout>>,
     pub(crate) settings: Settings,
-    pub(crate) accounts: Accounts,
+    #[serde(skip_serializing_if = "Shared::is_copy")]
+    pub(crate) accounts: Shared<Accounts>,
     pub(crate) actions: ActionLog,
-    pub(crate) nodes: BTreeMap<NodeId, NodeRecord>,
+    #[serde(skip_serializing_if = "Shared::is_copy")]
+    pub(crate) nodes: Shared<BTreeMap<NodeId, NodeRecord>>,
     #[serde(skip_serializing_if = "is_default")]
     pub(crate) silent_nodes: BTreeSet<NodeId>,
     pub(crate) removed_nodes: BTreeSet<NodeId>,
@@ -133,6 +153,20 @@ pub struct Ledger {
     pub(crate) offered_rates: OfferedRates,
 }
 
+impl Serialize for Ledger {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Ledger {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut ledger = Self::deserialize(deserializer)?;
+        ledger.share_cluster_state();
+        Ok(ledger)
+    }
+}
+
 pub(crate) fn create_conflict(message: impl Into<String>) -> ApiError {
     ApiError::new(ErrorCode::Conflict, message)
 }
@@ -143,6 +177,10 @@ impl Ledger {
         let response = self.apply_operation(command.operation, command.time_ms, archive);
         self.record_new_refusals(command.time_ms);
         self.settle_storage();
+        if self.is_default_study() {
+            let outdated_studies = self.share_cluster_state();
+            self.settle_shares(outdated_studies);
+        }
         response
     }
 
@@ -205,6 +243,10 @@ impl Ledger {
                 self.authenticate_token(&token_hash)?;
                 self.apply_operation(*operation, time_ms, archive)
             }
+            Operation::InStudy { study, operation } => self.apply_in_study(study, *operation, time_ms, archive),
+            Operation::CreateStudy { operator, study, timeline } => {
+                self.create_study(operator, &study, timeline, time_ms, archive)
+            }
             Operation::Initialize { .. } => Err(ApiError::invalid_input("an Initialize operation contains another")),
             Operation::RaiseFeatureLevel { feature_level } => self.raise_feature_level(feature_level),
         }
@@ -212,39 +254,57 @@ impl Ledger {
 
     /// Returns the ledger that `genesis` creates, or the reason why it is invalid.
     pub fn from_genesis(genesis: &Genesis, feature_level: FeatureLevel) -> Result<Self, ApiError> {
-        validate_name("cluster", &genesis.cluster_id)?;
-        genesis.settings.validate()?;
-        let stripe_count = genesis.layout.get_stripe_count();
-        check_hash_count(&genesis.stripe_hashes, stripe_count)?;
-        if genesis.nodes.is_empty() {
-            return Err(ApiError::invalid_input("the cluster has no nodes"));
-        }
-        if !genesis.accounts.iter().any(|account| account.role == Role::Operator) {
-            return Err(ApiError::invalid_input("the cluster has no operator account"));
-        }
-        let mut ledger = Self {
-            cluster_id: genesis.cluster_id.clone(),
-            genesis_hash: Some(compute_genesis_hash(genesis.clone())),
-            layout: Some(Arc::new(genesis.layout.clone())),
-            settings: genesis.settings.convert_to(feature_level, &Settings::get_defaults(feature_level)),
-            feature_level,
-            open_round: Version(1),
-            missing_archive_keys: genesis.layout.get_spec().files.iterate_block_keys().collect(),
-            versions: BTreeMap::from([(Version(0), genesis.stripe_hashes.as_slice().into())]),
-            ..Self::default()
-        };
-        ledger.accounts.add_accounts(&genesis.accounts)?;
-        ledger.check_reservations(&genesis.settings)?;
-        ledger.settings.limit_automatic_reservations();
-        for node in &genesis.nodes {
-            ledger.insert_node(node.clone())?;
-        }
-        ledger.choose_voters();
-        let nodes = ledger.nodes.values().map(|node| &node.spec);
-        ledger.placement = compute_initial_placement(nodes, stripe_count, feature_level);
+        let mut ledger = Self::create_cluster(&genesis.cluster_id, &genesis.nodes, &genesis.accounts, feature_level)?;
+        ledger.genesis_hash = Some(compute_genesis_hash(genesis.clone()));
+        ledger.initialize_model(&genesis.layout, &genesis.stripe_hashes, &genesis.settings)?;
         genesis.previous_study.iter().try_for_each(|previous| ledger.continue_after_study(previous))?;
         ledger.timelines.random_ids.extend(genesis.timeline.map(|id| (ledger.first_version, id)));
         Ok(ledger)
+    }
+
+    /// Returns a ledger that has no model yet.
+    pub(crate) fn create_cluster(
+        cluster_id: &str,
+        nodes: &[NodeSpec],
+        accounts: &[AccountSpec],
+        feature_level: FeatureLevel,
+    ) -> Result<Self, ApiError> {
+        validate_name("cluster", cluster_id)?;
+        if nodes.is_empty() {
+            return Err(ApiError::invalid_input("the cluster has no nodes"));
+        }
+        if !accounts.iter().any(|account| account.role == Role::Operator) {
+            return Err(ApiError::invalid_input("the cluster has no operator account"));
+        }
+        let mut ledger = Self { cluster_id: cluster_id.into(), feature_level, ..Self::default() };
+        ledger.accounts.add_accounts(accounts)?;
+        nodes.iter().try_for_each(|node| ledger.insert_node(node.clone()))?;
+        ledger.choose_voters();
+        Ok(ledger)
+    }
+
+    /// Makes `stripe_hashes` version 0, and places the stripes. Failed nodes get some only if too few others exist.
+    pub(crate) fn initialize_model(
+        &mut self,
+        layout: &ModelLayout,
+        stripe_hashes: &[Hash],
+        settings: &Settings,
+    ) -> Result<(), ApiError> {
+        settings.validate()?;
+        check_hash_count(stripe_hashes, layout.get_stripe_count())?;
+        self.layout = Some(Arc::new(layout.clone()));
+        self.settings = settings.convert_to(self.feature_level, &Settings::get_defaults(self.feature_level));
+        self.open_round = Version(1);
+        self.missing_archive_keys = layout.get_spec().files.iterate_block_keys().collect();
+        self.versions = BTreeMap::from([(Version(0), stripe_hashes.into())]);
+        self.check_reservations(settings)?;
+        self.settings.limit_automatic_reservations();
+        let has_enough_nodes = self.nodes.values().filter(|node| node.is_eligible()).count() >= REPLICA_COUNT;
+        let nodes =
+            self.nodes.values().filter(|it| it.state == NodeState::Active && !(it.is_failed && has_enough_nodes));
+        self.placement =
+            compute_initial_placement(nodes.map(|node| &node.spec), layout.get_stripe_count(), self.feature_level);
+        Ok(())
     }
 
     /// Replaces the empty state with `ledger`. Returns false if an earlier attempt at the same creation has done so.
@@ -287,7 +347,11 @@ impl Ledger {
     }
 
     pub fn check_open(&self) -> Result<(), ApiError> {
-        self.is_open().then_some(()).ok_or_else(|| ApiError::unavailable("the cluster's model is not imported yet"))
+        let message = match self.study_name {
+            None => "the cluster's model is not imported yet",
+            Some(_) => "the study's model is not imported yet",
+        };
+        self.is_open().then_some(()).ok_or_else(|| ApiError::unavailable(message))
     }
 
     /// Returns the account that has this token, if it is active.

@@ -5,7 +5,6 @@
 
 use std::sync::Arc;
 
-use moefed_protocol::admin::Role;
 use moefed_protocol::limits::MAX_PENDING_PER_BASE;
 use moefed_protocol::magnitude::SubmissionSize;
 use moefed_protocol::{
@@ -95,14 +94,14 @@ impl Ledger {
         manifest.validate(self.get_cluster_layout(&manifest.cluster_id)?, self.settings.max_token_count)
     }
 
-    /// Fails unless this is the cluster `cluster_id`.
+    /// Fails unless `cluster_id` identifies this study.
     fn get_cluster_layout(&self, cluster_id: &str) -> Result<&ModelLayout, ApiError> {
         let layout = self.layout.as_ref().ok_or_else(|| ApiError::unavailable("the cluster has not been created"))?;
-        if cluster_id != self.cluster_id {
+        let study_id = self.format_study_id();
+        if cluster_id != study_id {
             return Err(ApiError::invalid_input(format!(
-                "the manifest is for cluster {}, but this is cluster {:?}",
-                quote_excerpt(cluster_id),
-                self.cluster_id
+                "the manifest is for cluster {}, but this is cluster {study_id:?}",
+                quote_excerpt(cluster_id)
             )));
         }
         Ok(layout)
@@ -123,7 +122,7 @@ impl Ledger {
         time_ms: u64,
     ) -> Response {
         let (site, base_version) = (manifest.site.as_str(), manifest.base_version);
-        self.accounts.check_role(site, Role::Site)?;
+        self.check_site(site)?;
         let lookup = self.look_up_submission(site, id, base_version);
         if lookup != SubmissionLookup::Unknown {
             return Ok(Outcome::Submission(lookup));
@@ -249,7 +248,7 @@ impl Ledger {
         magnitude: Option<Magnitude>,
         time_ms: u64,
     ) -> Response {
-        self.accounts.check_role(site, Role::Site)?;
+        self.check_site(site)?;
         let lookup = self.look_up_submission(site, id, base_version);
         if lookup != SubmissionLookup::Pending {
             return Ok(Outcome::Submission(lookup));

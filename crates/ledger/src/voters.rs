@@ -59,7 +59,7 @@ impl Ledger {
             voters.truncate(MIN_VOTER_COUNT);
         }
         let voter_ids: BTreeSet<_> = voters.iter().map(|spec| spec.id).collect();
-        for (id, record) in &mut self.nodes {
+        for (id, record) in self.nodes.iter_mut() {
             record.is_voter = voter_ids.contains(id);
         }
     }

@@ -36,6 +36,8 @@ pub enum Role {
     Site,
     Operator,
     Auditor,
+    /// An operator of the named studies that list it, and of nothing else. From feature level 5 on.
+    StudyOperator,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -212,9 +214,43 @@ pub enum AdminAction {
     },
     /// Lets a restored cluster serve every active account. From feature level 5 on.
     ConfirmRestore,
+    /// The record of `POST /v1/studies`. It cannot be requested as an action. This and the following are from feature
+    /// level 5 on.
+    CreateStudy {
+        name: String,
+    },
+    /// Deletes a named study that is finished or importing, with its weights and records.
+    DeleteStudy {
+        name: String,
+        id: TimelineId,
+    },
+    /// Replaces the study's sites. If `sites` is absent, every site of the cluster takes part.
+    SetStudySites {
+        sites: Option<BTreeSet<String>>,
+    },
+    /// Replaces the accounts with the role `study_operator` that can operate the study.
+    SetStudyOperators {
+        operators: BTreeSet<String>,
+    },
 }
 
 impl AdminAction {
+    /// Returns false for an action on one study, which that study's log records.
+    pub fn is_cluster_wide(&self) -> bool {
+        matches!(
+            self,
+            Self::AddAccounts { .. }
+                | Self::SetAccountState { .. }
+                | Self::RotateToken { .. }
+                | Self::AddNode { .. }
+                | Self::DrainNode { .. }
+                | Self::RemoveNode { .. }
+                | Self::ConfirmRestore
+                | Self::CreateStudy { .. }
+                | Self::DeleteStudy { .. }
+        )
+    }
+
     /// Returns false for an action on the rounds or the nodes of one incarnation of the cluster.
     pub fn outlasts_restore(&self) -> bool {
         match self {
@@ -226,6 +262,10 @@ impl AdminAction {
             | Self::SetAccountState { .. }
             | Self::RotateToken { .. }
             | Self::FinishStudy
+            | Self::CreateStudy { .. }
+            | Self::DeleteStudy { .. }
+            | Self::SetStudySites { .. }
+            | Self::SetStudyOperators { .. }
             | Self::ResumeRounds => true,
             Self::CloseRound { .. }
             | Self::PauseRounds

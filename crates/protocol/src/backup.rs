@@ -19,6 +19,7 @@ use crate::evaluation::BestVersion;
 use crate::layout::LayoutSpec;
 use crate::magnitude::SiteSizes;
 use crate::privacy::SitePrivacy;
+use crate::study::StudyMembers;
 use crate::{ApiError, ErrorCode, Hash, ModelLayout, NodeSpec, Outlier, Settings, TimelineId, Version};
 
 /// Replaces, in a backup and in a cluster restored from it, the value of a record that no node had.
@@ -98,6 +99,15 @@ pub struct Backup {
     /// The tokens that were revoked or replaced. A restore revokes each account that has one. From feature level 5 on.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub revoked_token_hashes: BTreeSet<Hash>,
+    /// The name of the study, unless it is the default one. Only the default study's backup has accounts and nodes. This
+    /// and the following are from feature level 5 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub study: Option<String>,
+    #[serde(default, skip_serializing_if = "crate::is_default")]
+    pub members: StudyMembers,
+    /// In the default study's backup, the cluster's open named studies. Each has a backup of its own.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub named_studies: BTreeSet<String>,
 }
 
 impl Backup {

@@ -45,6 +45,10 @@ define_integer_identifier!(
     /// A node. The id survives restarts and is never given to another node.
     NodeId(u32)
 );
+define_integer_identifier!(
+    /// A study, within the nodes. The API has its name instead.
+    StudyIndex(u16)
+);
 
 impl Version {
     pub fn get_next(self) -> Self {

@@ -30,6 +30,7 @@ pub mod schedule;
 pub mod settings;
 pub mod site_state;
 pub mod status;
+pub mod study;
 pub mod submission;
 pub mod tensor;
 mod tensor_set;
@@ -38,7 +39,7 @@ pub mod weights_batch;
 
 pub use error::{ApiError, ErrorCode, quote_excerpt};
 pub use feature_level::{FeatureLevel, is_default};
-pub use identifiers::{ExpertIndex, Hash, NodeId, StripeIndex, SubmissionId, Version};
+pub use identifiers::{ExpertIndex, Hash, NodeId, StripeIndex, StudyIndex, SubmissionId, Version};
 pub use layout::{Group, ModelLayout};
 pub use magnitude::{Magnitude, Outlier, OutlierMeasure};
 pub use manifest_summary::{ChunkSummary, ManifestSummary};

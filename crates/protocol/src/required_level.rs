@@ -20,6 +20,7 @@ use crate::model_files::ModelFiles;
 use crate::placement::ReplicaMove;
 use crate::privacy::{DeclaredNoise, NoisySum, PrivacyDeclaration, PrivacyMode, SitePrivacy};
 use crate::schedule::MaxCloseDelay;
+use crate::study::{NewStudy, StudyMembers, StudySource};
 use crate::*;
 
 pub trait RequiredLevel {
@@ -184,7 +185,7 @@ declare_field_levels!(Account { V1: [spec, state] });
 
 declare_field_levels!(AccountSpec { V1: [name, role, token_hash] });
 
-declare_variant_levels!(Role { V1: [Site, Operator, Auditor] });
+declare_variant_levels!(Role { V1: [Site, Operator, Auditor], V5: [StudyOperator] });
 
 declare_variant_levels!(AccountState { V1: [Active, Suspended, Revoked] });
 
@@ -209,7 +210,13 @@ declare_variant_levels!(AdminAction {
         RemoveNode { name },
     ],
     V3: [FinishStudy],
-    V5: [ConfirmRestore],
+    V5: [
+        CreateStudy { name },
+        DeleteStudy { name, id },
+        SetStudySites { sites },
+        SetStudyOperators { operators },
+        ConfirmRestore
+    ],
 });
 
 declare_field_levels!(Backup {
@@ -236,7 +243,7 @@ declare_field_levels!(Backup {
         open_metrics,
         earlier_first_versions
     ],
-    V5: [timeline_ids, revoked_token_hashes],
+    V5: [timeline_ids, revoked_token_hashes, study, members, named_studies],
 });
 
 declare_field_levels!(Restore {
@@ -245,6 +252,12 @@ declare_field_levels!(Restore {
     V4: [damaged_records],
     V5: [timeline],
 });
+
+declare_field_levels!(NewStudy { V5: [name, members, source] });
+
+declare_field_levels!(StudyMembers { V5: [sites, operators] });
+
+declare_variant_levels!(StudySource { V5: [Model { layout, stripe_hashes, settings }, Backup { restore }] });
 
 fn get_field_level<T: RequiredLevel + Default + PartialEq>(value: &T, level: FeatureLevel) -> FeatureLevel {
     if is_default(value) { FeatureLevel::V1 } else { level.max(value.get_required_level()) }

@@ -307,7 +307,7 @@ impl LockedDeployment {
         }
         Ok(match role {
             Role::Site => Some(load_config::<SiteConfig>(&path)?.token),
-            Role::Operator => load_config::<AdminConfig>(&path)?.operator_token,
+            Role::Operator | Role::StudyOperator => load_config::<AdminConfig>(&path)?.operator_token,
             Role::Auditor => load_config::<AdminConfig>(&path)?.auditor_token,
         })
     }
@@ -341,7 +341,7 @@ impl LockedDeployment {
             AdminConfig { operator_token: config.operator_token, auditor_token: config.auditor_token, .. } =
                 load_config(path)?;
         }
-        *(if role == Role::Operator { &mut config.operator_token } else { &mut config.auditor_token }) = Some(token);
+        *(if role == Role::Auditor { &mut config.auditor_token } else { &mut config.operator_token }) = Some(token);
         write_toml(path, SECRET_COMMENT, &config)
     }
 

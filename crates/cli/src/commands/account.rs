@@ -72,7 +72,7 @@ pub struct AddCommand {
     /// A list with a column called "site" or "name"
     #[arg(long, value_name = "FILE")]
     from_csv: Option<PathBuf>,
-    #[arg(long, default_value = "site", value_parser = PossibleValuesParser::new(["site", "operator", "auditor"])
+    #[arg(long, default_value = "site", value_parser = PossibleValuesParser::new(["site", "operator", "auditor", "study_operator"])
         .try_map(|text| serde_json::from_value::<Role>(text.into())))]
     role: Role,
     /// The new kits' privacy mode: differential, consortium or public. A kit without one is differential

@@ -63,8 +63,9 @@ impl StorageBudget {
     pub fn new(ledger: &Ledger) -> Self {
         let (held, remaining) = Default::default();
         let nodes = ledger.nodes.iter();
-        let nodes =
-            nodes.filter_map(|(node, record)| Some((*node, NodeBudget { storage: record.storage?, held, remaining })));
+        let nodes = nodes.filter_map(|(node, record)| {
+            Some((*node, NodeBudget { storage: ledger.get_study_storage(record)?, held, remaining }))
+        });
         let mut budget =
             Self { nodes: nodes.collect(), stripes: ledger.list_stripe_bytes().into(), substitutes: BTreeSet::new() };
         for (index, stripe) in ledger.placement.iterate_stripes() {

@@ -38,7 +38,7 @@ impl Ledger {
         let mut set_bytes = self.count_stored_bytes(account, release);
         add_bytes(&mut set_bytes, &account.version.by_set);
         add_bytes(&mut set_bytes, added_bytes);
-        self.list_full_nodes(account.count_node_bytes(&set_bytes), |record| record.storage)
+        self.list_full_nodes(account.count_node_bytes(&set_bytes), |record| self.get_study_storage(record))
     }
 
     /// Returns whether a majority has space in each set for which `set_bytes` is not 0. Unavailable nodes count only in
@@ -119,7 +119,8 @@ impl Ledger {
         set_bytes.iter_mut().zip(account.count_leased_bytes()).for_each(|(total, byte_count)| *total -= byte_count);
         add_bytes(&mut set_bytes, &account.version.by_set);
         add_bytes(&mut set_bytes, &added_bytes);
-        let full_nodes = self.list_full_nodes(account.count_node_bytes(&set_bytes), |record| record.storage);
+        let full_nodes =
+            self.list_full_nodes(account.count_node_bytes(&set_bytes), |record| self.get_study_storage(record));
         self.have_majorities(account, &added_bytes, &full_nodes)
     }
 
@@ -146,7 +147,7 @@ impl Ledger {
     /// The weights of the closing round may take most of the reserve.
     fn plan_publication_space(&self, account: &StorageAccount) -> Option<Release> {
         let get_storage = |record: &NodeRecord| {
-            let storage = record.storage?;
+            let storage = self.get_study_storage(record)?;
             Some(NodeStorage { reserved_bytes: storage.reserved_bytes / PUBLICATION_RESERVE_DIVISOR, ..storage })
         };
         self.get_closing_round()?;
@@ -194,7 +195,7 @@ impl Ledger {
         self.storage.as_ref().is_some_and(|account| {
             let stored_bytes = self.count_stored_bytes(account, &Release::default());
             let total_bytes = stored_bytes.iter().chain(&account.version.by_set).sum::<u64>();
-            let mut declarations = self.nodes.values().filter_map(|record| record.storage);
+            let mut declarations = self.nodes.values().filter_map(|record| self.get_study_storage(record));
             declarations.any(|storage| storage.count_free_bytes(3 * total_bytes) < 0)
         })
     }

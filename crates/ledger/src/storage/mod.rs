@@ -5,6 +5,7 @@
 //!   publication. The only measured inputs are each node's [`NodeStorage`] and the [`leases`] of pending submissions.
 //! - The entry that needs space also frees it, in the order of [`release`]. No history is released unless that suffices.
 //! - A refused submission changes nothing, so neither retention nor the placement can react to it.
+//! - Each study has its own account, within its [`shares`] of the nodes.
 //! - An entry's work is linear in the sites plus the stripes. Only the entry that creates the account reads every
 //!   manifest.
 
@@ -12,6 +13,7 @@ mod account;
 mod admission;
 mod leases;
 mod release;
+mod shares;
 
 use std::collections::BTreeMap;
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use moefed_ledger::archive::{SiteHistories, decode_value, format_history_key, format_round_key};
+use moefed_ledger::archive::{SiteHistories, decode_value, format_history_key, format_round_key, parse_study_key};
 use moefed_ledger::planner::{MovePlan, Planner};
 use moefed_ledger::{Command, Ledger, NodeStorage, Operation, Outcome, Response, SubmissionLookup};
 use moefed_protocol::admin::{AccountSpec, ActionRequest, AdminAction, Genesis, Role};
@@ -68,6 +68,8 @@ pub fn create_first_operation(genesis: Genesis) -> Operation {
 #[derive(Default)]
 pub struct Harness {
     pub ledger: Ledger,
+    /// The study that the methods address.
+    pub study: StudyIndex,
     pub archive: BTreeMap<String, Vec<u8>>,
     pub time_ms: u64,
     /// By node id. Nodes beyond the end have 100.
@@ -108,6 +110,7 @@ impl Harness {
 
     /// The command passes through its log encoding. An error must leave the state unchanged.
     pub fn apply(&mut self, operation: Operation) -> Response {
+        let operation = operation.wrap_in_study(self.study);
         let command: Command = decode_exact(&encode_message(&Command { time_ms: self.time_ms, operation })).unwrap();
         let (previous_ledger, mut records) = (self.ledger.clone(), Vec::new());
         let response = self.ledger.apply(command.clone(), &mut records);
@@ -122,12 +125,20 @@ impl Harness {
         assert!(repeated_ledger == self.ledger, "{command:?} is not idempotent");
         for (key, value) in records {
             if value.is_empty() {
-                assert!(self.archive.remove(&key).is_some(), "the deleted archive record {key} does not exist");
+                let is_deleted = self.ledger.is_study_deleted(parse_study_key(&key).0);
+                assert!(
+                    self.archive.remove(&key).is_some() || is_deleted,
+                    "the deleted archive record {key} does not exist"
+                );
             } else {
                 assert!(self.archive.insert(key.clone(), value).is_none(), "archive record {key} was written twice");
             }
         }
         decode_message(&encode_message(&response)).unwrap()
+    }
+
+    pub fn get_study(&self) -> &Ledger {
+        self.ledger.get_study(self.study).unwrap()
     }
 
     pub fn execute(&mut self, action: AdminAction) -> Result<Option<Version>, ApiError> {
@@ -144,16 +155,16 @@ impl Harness {
     }
 
     pub fn update_settings(&mut self, update: impl FnOnce(&mut Settings)) {
-        let mut settings = self.ledger.get_settings().clone();
+        let mut settings = self.get_study().get_settings().clone();
         update(&mut settings);
         self.execute(AdminAction::UpdateSettings { settings }).unwrap();
     }
 
     pub fn create_manifest(&mut self, site: usize, base_version: u64) -> Arc<Manifest> {
         self.counter += 1;
-        let stripes = self.ledger.get_layout().unwrap().list_submission_stripes([ExpertIndex(0)]);
+        let stripes = self.get_study().get_layout().unwrap().list_submission_stripes([ExpertIndex(0)]);
         Arc::new(Manifest {
-            cluster_id: "test".into(),
+            cluster_id: self.get_study().format_study_id(),
             site: format!("site-{site}"),
             base_version: Version(base_version),
             tokens: TokenCounts([(ExpertIndex(0), 10)].into()),
@@ -186,7 +197,7 @@ impl Harness {
             site: manifest.site.clone(),
             id: manifest.compute_id(),
             base_version: manifest.base_version,
-            placement_epoch: self.ledger.get_placement().epoch,
+            placement_epoch: self.get_study().get_placement().epoch,
             magnitude: self.magnitude,
         }
     }
@@ -208,7 +219,7 @@ impl Harness {
                     &manifest.site,
                     manifest.compute_id(),
                     manifest.base_version,
-                    self.ledger.get_receipt_timeline(),
+                    self.get_study().get_receipt_timeline(),
                 ))
             }
             _ => None,
@@ -228,27 +239,27 @@ impl Harness {
     }
 
     pub fn close_round(&mut self) -> Result<Option<Version>, ApiError> {
-        self.execute(AdminAction::CloseRound { round: self.ledger.get_open_round() })
+        self.execute(AdminAction::CloseRound { round: self.get_study().get_open_round() })
     }
 
     pub fn create_publication(&self, round: Version) -> Operation {
-        let placement = self.ledger.get_placement();
+        let placement = self.get_study().get_placement();
         let hashes = vec![Hash::compute(&round.0.to_le_bytes()); placement.stripes.len()].into();
         Operation::PublishRound { round, placement_epoch: placement.epoch, hashes }
     }
 
     pub fn publish_round(&mut self) {
-        let operation = self.create_publication(self.ledger.get_closing_round().unwrap());
+        let operation = self.create_publication(self.get_study().get_closing_round().unwrap());
         assert_eq!(self.apply(operation), Ok(Outcome::Applied));
         if self.ledger.get_feature_level() >= FeatureLevel::V5 {
-            self.apply(Operation::StartPeriod { round: self.ledger.get_open_round() }).unwrap();
+            self.apply(Operation::StartPeriod { round: self.get_study().get_open_round() }).unwrap();
         }
     }
 
     /// Runs rounds in which site 3 alone submits.
     pub fn run_rounds(&mut self, round_count: usize) {
         for _ in 0..round_count {
-            self.submit(3, self.ledger.get_latest_version().0);
+            self.submit(3, self.get_study().get_latest_version().0);
             self.close_round().unwrap();
             self.publish_round();
         }
@@ -273,7 +284,7 @@ impl Harness {
     }
 
     pub fn list_versions(&self) -> Vec<u64> {
-        self.ledger.iterate_versions().map(|(version, _)| version.0).collect()
+        self.get_study().iterate_versions().map(|(version, _)| version.0).collect()
     }
 
     /// Gives each of `nodes` space for `record_count` records, and no reserve.
@@ -292,7 +303,7 @@ impl Harness {
             self.ledger.iterate_nodes().map(|node| node.spec.id).filter(|node| !down_nodes.contains(&node.0));
         let get_capacity = |node: NodeId| self.capacity_percents.get(node.0 as usize).copied().unwrap_or(100);
         let capacities = up_nodes.map(|node| (node, get_capacity(node).try_into().unwrap())).collect();
-        Planner::new(&self.ledger, capacities).unwrap().plan_moves()
+        Planner::new(self.get_study(), capacities).unwrap().plan_moves()
     }
 
     /// Returns the number of stripes that changed.
@@ -307,7 +318,7 @@ impl Harness {
 
     pub fn complete_moves(&mut self) {
         let moves =
-            self.ledger.get_placement().iterate_stripes().map(|(index, stripe)| (index, stripe.epoch)).collect();
+            self.get_study().get_placement().iterate_stripes().map(|(index, stripe)| (index, stripe.epoch)).collect();
         self.apply(Operation::CompleteMoves(moves)).unwrap();
     }
 

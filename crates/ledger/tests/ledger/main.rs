@@ -21,5 +21,6 @@ mod restore;
 mod retention;
 mod rounds;
 mod storage;
+mod studies;
 mod study;
 mod verdicts;
