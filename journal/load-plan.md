@@ -47,3 +47,12 @@ Their lossless bursts of 6.6 GB got a byte limit too, although two of them had f
 a limit that begins only when the bytes cannot fit would leave `token-routing` on the fast set at a p99 of 9.7 s. A second condition on the queues' length is untried.
 
 Faults in which a few chunks still trickle through can give one round a byte limit. The deterministic simulation shows that with rounds of under 1 KB.
+
+## An overload with a short queue
+
+The test of the byte limit failed once in 12 runs, and in 9 of 16 on a loaded machine. The links between the nodes were full for 4.5 s of every 3 s round,
+but requests waited only about 250 ms, so at most ticks fewer than half of them were old. The close counted that as the cluster's delay and waited for its
+maximum in every round, while the plan saw no saturation. I first suspected a round trip that the queue had inflated, but that estimate is a minimum.
+
+The plan now counts as saturation the time after the deadline in which delayed chunks are stored. All 16 runs then had a limit, 15 of them after the first round.
+Counting that time before the deadline too would give a byte limit to a cluster with one slow disk and punctual closes.

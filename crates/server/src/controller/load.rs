@@ -34,6 +34,7 @@ impl Controller {
             period_key,
             period: Duration::from_millis(duration_ms),
             period_age: Duration::from_millis(get_unix_millis().saturating_sub(start_ms).min(2 * duration_ms)),
+            is_overdue: self.context.ledger.read(|ledger| ledger.get_remaining_ms(get_unix_millis()) == Some(0)),
             condition: if is_available { self.find_worst_condition() } else { Condition::Outage },
             failures: self.classify_failures(view),
             is_overloaded: 2 * delays.values().filter(|has_delayed| **has_delayed).count() > delays.len(),

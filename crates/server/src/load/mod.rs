@@ -108,6 +108,8 @@ pub(crate) struct LoadSample {
     pub period: Duration,
     /// The time since sites could start this period's sync.
     pub period_age: Duration,
+    /// The open round's deadline has passed.
+    pub is_overdue: bool,
     pub condition: Condition,
     pub failures: NodeFailures,
     pub is_overloaded: bool,
@@ -246,6 +248,9 @@ impl Load {
         } else {
             state.delay.record_interval(elapsed, condition, sample.failures);
         }
+        // The close waits for a short queue of chunks too, so the plan must answer it, or every close would be late.
+        let is_close_queued = sample.is_overdue && condition == Condition::Delayed && delayed_byte_count > 0;
+        let condition = if is_close_queued { Condition::Saturated } else { condition };
         state.meter.record_interval(elapsed, condition, byte_count, delayed_byte_count > 0);
         tracing::trace!(?elapsed, ?condition, byte_count, delayed_byte_count, "load sampled");
         *state
@@ -290,11 +295,28 @@ mod tests {
             period_key: Default::default(),
             period: Duration::from_secs(900),
             period_age: TICK_INTERVAL,
+            is_overdue: false,
             condition: Condition::Healthy,
             failures: NodeFailures::None,
             is_overloaded: false,
             stored_bytes: BTreeMap::new(),
             delayed_bytes: BTreeMap::new(),
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn short_queue_of_chunks_is_saturation_only_while_the_close_waits() {
+        for (is_overdue, tick_bytes, expected_tick_count) in [(false, 100, 0), (true, 0, 0), (true, 100, 9)] {
+            let load = Load::default();
+            for tick_index in 0..10 {
+                let counters = BTreeMap::from([(NodeId(0), tick_index * tick_bytes)]);
+                let (stored_bytes, delayed_bytes, condition) = (counters.clone(), counters, Condition::Delayed);
+                let sample = create_healthy_sample(1);
+                load.record_sample(LoadSample { is_overdue, condition, stored_bytes, delayed_bytes, ..sample });
+                advance(TICK_INTERVAL).await;
+            }
+            let tick_count = load.get_state().meter.saturated_seconds / TICK_INTERVAL.as_secs_f64();
+            assert_eq!(tick_count.round() as u32, expected_tick_count);
         }
     }
 
