@@ -31,6 +31,7 @@ pub(crate) async fn fetch_evaluations(connection: &Arc<Connection>, query: Evalu
             joined.next_to_version.map(|version| format!("to_version={version}")),
             query.site.as_ref().map(|site| format!("site={site}")),
             query.all_sites.then(|| "all_sites=true".into()),
+            query.statistics.then(|| "statistics=true".into()),
         ];
         let request = Request::get(build_path("/v1/evaluations", parameters));
         let mut page: EvaluationPage = connection.request_json(request).await?;

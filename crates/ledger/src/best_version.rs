@@ -9,7 +9,7 @@ mod candidates;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use moefed_protocol::evaluation::{BestVersion, MAX_REPORT_AGE, SiteMetrics, parse_best_metric};
+use moefed_protocol::evaluation::{BestVersion, MAX_REPORT_AGE, SiteMetrics, parse_best_metric, pool_scores};
 use moefed_protocol::{FeatureLevel, Version};
 use serde::{Deserialize, Serialize};
 
@@ -65,7 +65,10 @@ pub(crate) struct BestVersions {
 impl Score {
     fn from_reports(version: Version, sites: &SiteMetrics, metric: &str) -> Option<Self> {
         let reports = sites.iter().filter_map(|(site, metrics)| Some((site, metrics.get(metric)?)));
-        let values = BTreeMap::from_iter(reports.map(|(site, it)| (site.clone(), (it.value, it.record_count))));
+        // One site's metric of scores is mostly noise, so each site counts with the pooled value.
+        let pooled = pool_scores(sites, metric).map(|pooled| pooled.mean);
+        let values = reports.map(|(site, it)| (site.clone(), (pooled.unwrap_or(it.value), it.record_count)));
+        let values = BTreeMap::from_iter(values);
         let sum = values.values().fold(0.0, |sum, (value, record_count)| sum + value * f64::from(*record_count));
         let mean = sum / values.values().map(|(_, record_count)| u64::from(*record_count)).sum::<u64>() as f64;
         let summary = BestVersion { version, metric: metric.to_owned(), mean, site_count: values.len() as u32 };

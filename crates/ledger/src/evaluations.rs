@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use moefed_protocol::evaluation::{BestVersion, MAX_REPORT_AGE, MetricReport, SiteMetrics, check_metric_count};
+use moefed_protocol::evaluation::{BestVersion, MAX_REPORT_AGE, MetricReport, SiteMetrics, check_site_values};
 use moefed_protocol::{ApiError, ErrorCode, Version, is_default};
 use serde::{Deserialize, Serialize};
 
@@ -70,7 +70,7 @@ impl Ledger {
         let earlier_metrics = open_versions.get(&version).and_then(|sites| sites.get(&site));
         let mut site_metrics = earlier_metrics.map_or_else(BTreeMap::new, |metrics| BTreeMap::clone(metrics));
         site_metrics.extend(report.iterate_values().map(|(name, value)| (name.clone(), value)));
-        check_metric_count(site_metrics.len())?;
+        check_site_values(&site_metrics)?;
         sequences.extend(sequence.map(|sequence| (site.clone(), sequence)));
         open_versions.entry(version).or_default().insert(site, site_metrics.into());
         *first_version = Some(first_version.unwrap_or(version).min(version));

@@ -1,7 +1,7 @@
 //! The archive record of one version's metrics.
 //!
 //! Format 1 is the [`SiteMetrics`] map. Format 2, from feature level 3 on, states each list of names once and each
-//! record count once for a site. Both decode to the same bits.
+//! record count once for a site. Both decode to the same bits. A record with noisy sums has format 1.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -47,7 +47,8 @@ impl Serialize for Number {
 }
 
 pub fn encode_metrics(sites: &SiteMetrics, level: FeatureLevel) -> Vec<u8> {
-    if level < FeatureLevel::V3 {
+    let has_statistics = || sites.values().flat_map(|metrics| metrics.values()).any(|it| it.statistic.is_some());
+    if level < FeatureLevel::V3 || has_statistics() {
         return encode_value(sites);
     }
     let mut tables = BTreeMap::<Vec<&str>, Vec<Row>>::new();
@@ -77,7 +78,7 @@ impl From<MetricRecord> for SiteMetrics {
             for (site, record_count, numbers) in rows {
                 let values = numbers.iter().enumerate().map(|(index, &Number(value))| {
                     let deviation = numbers.get(names.len() + index).map(|number| number.0);
-                    MetricValue { value, record_count, deviation }
+                    MetricValue { value, record_count, deviation, statistic: None }
                 });
                 Arc::make_mut(sites.entry(site).or_default()).extend(names.iter().cloned().zip(values));
             }
@@ -97,7 +98,10 @@ mod tests {
             let metrics = (site_index % 2..10).map(|index| {
                 let value = f64::from(site_index + index) / if index == 0 { 8.0 } else { 7.0 };
                 let deviation = (site_index < 20 && index % 3 == 0).then_some(value / 10.0);
-                (format!("auroc/class-{index}"), MetricValue { value, record_count: 300 + index / 9, deviation })
+                (
+                    format!("auroc/class-{index}"),
+                    MetricValue { value, record_count: 300 + index / 9, deviation, statistic: None },
+                )
             });
             (format!("site-{site_index:03}"), Arc::new(metrics.collect()))
         };

@@ -12,6 +12,9 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::limits::{MAX_METRIC_COUNT, MAX_NAME_LENGTH};
+use crate::statistics::{
+    AUROC_SUFFIX, COHORT_PREFIX, SCORE_SUFFIXES, ScoreHistogram, Statistic, check_statistics_size,
+};
 use crate::{ApiError, Settings, Version, is_default, quote_excerpt};
 
 /// This many versions before the latest are open for reports. The default retention keeps their weights, so any of them
@@ -29,6 +32,10 @@ pub struct MetricReport {
     /// By metric, the standard deviation of the privacy noise in its value. A cluster below feature level 5 drops it.
     #[serde(default, skip_serializing_if = "is_default")]
     pub deviations: BTreeMap<String, f64>,
+    /// By metric, the noisy sums that it follows from: a histogram of scores for `NAME/auroc`, and a cohort statistic for
+    /// `cohort/NAME`. A cluster below feature level 5 drops them.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub statistics: BTreeMap<String, Statistic>,
 }
 
 impl MetricReport {
@@ -53,17 +60,49 @@ impl MetricReport {
                 )));
             }
         }
+        for (name, statistic) in &self.statistics {
+            statistic.validate()?;
+            let is_cohort = statistic.definition.is_cohort_statistic();
+            let is_valid_name = if is_cohort { name.starts_with(COHORT_PREFIX) } else { name.ends_with(AUROC_SUFFIX) };
+            if !(is_valid_name && self.metrics.contains_key(name)) {
+                return Err(ApiError::invalid_input(format!(
+                    "statistics has {}, expected a name in metrics: {COHORT_PREFIX}NAME, or NAME{AUROC_SUFFIX} for scores",
+                    quote_excerpt(name)
+                )));
+            }
+        }
         Ok(())
+    }
+
+    /// Returns the report of cohort `statistics`. The value of each one's metric is that of its first row.
+    pub fn from_cohort_statistics(version: Version, statistics: BTreeMap<String, Statistic>) -> Self {
+        let statistics = BTreeMap::from_iter(statistics.into_iter().map(|(name, it)| (format_cohort_name(&name), it)));
+        let metrics = statistics.iter().map(|(name, it)| (name.clone(), it.list_rows()[0].estimate.value)).collect();
+        Self { version, record_count: 1, metrics, statistics, ..Self::default() }
     }
 
     pub fn iterate_values(&self) -> impl Iterator<Item = (&String, MetricValue)> {
         self.metrics.iter().map(|(name, &value)| {
-            (
-                name,
-                MetricValue { value, record_count: self.record_count, deviation: self.deviations.get(name).copied() },
-            )
+            let deviation = self.deviations.get(name).copied();
+            let statistic = self.statistics.get(name).cloned().map(Arc::new);
+            (name, MetricValue { value, record_count: self.record_count, deviation, statistic })
         })
     }
+}
+
+fn format_cohort_name(name: &str) -> String {
+    format!("{COHORT_PREFIX}{name}")
+}
+
+pub fn validate_cohort_name(name: &str) -> Result<(), ApiError> {
+    validate_metric_name(name).and_then(|()| validate_metric_name(&format_cohort_name(name)))
+}
+
+/// Checks all values of one site for one version. Cohort statistics have limits of their own, so that they never
+/// displace a charged evaluation.
+pub fn check_site_values(values: &BTreeMap<String, MetricValue>) -> Result<(), ApiError> {
+    check_statistics_size(values.values().filter_map(|value| Some(&value.get_cohort_statistic()?.definition)))?;
+    check_metric_count(values.values().filter(|value| value.get_cohort_statistic().is_none()).count().max(1))
 }
 
 pub fn check_metric_count(metric_count: usize) -> Result<(), ApiError> {
@@ -138,13 +177,22 @@ pub struct ReportResponse {
     pub min_sequence: Option<u64>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct MetricValue {
     pub value: f64,
     pub record_count: u32,
     /// The standard deviation of the privacy noise in `value`, if the site declared it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub deviation: Option<f64>,
+    /// The noisy sums that `value` follows from. A page has them only if its query asks for `statistics`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub statistic: Option<Arc<Statistic>>,
+}
+
+impl MetricValue {
+    pub fn get_cohort_statistic(&self) -> Option<&Statistic> {
+        self.statistic.as_deref().filter(|statistic| statistic.definition.is_cohort_statistic())
+    }
 }
 
 /// The metrics of one version, by site and then by name.
@@ -153,24 +201,42 @@ pub type SiteMetrics = BTreeMap<String, Arc<BTreeMap<String, MetricValue>>>;
 /// A site receives only the final means of at least three sites, and no counts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct MetricMean {
-    /// Weighted by records.
+    /// Weighted by records. For a metric of scores, it is that of the sum of the sites' histograms.
     pub mean: f64,
     #[serde(default, skip_serializing_if = "is_default")]
     pub record_count: u64,
     #[serde(default, skip_serializing_if = "is_default")]
     pub site_count: u32,
+    /// For a metric of scores, the standard deviation of the privacy noise in `mean`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deviation: Option<f64>,
 }
 
+/// Returns `metric` for the sum of the histograms of scores that most sites have, or `None` if it has no histogram.
+pub fn pool_scores(sites: &SiteMetrics, metric: &str) -> Option<MetricMean> {
+    let (index, name) =
+        SCORE_SUFFIXES.iter().enumerate().find_map(|(index, it)| Some((index, metric.strip_suffix(it)?)))?;
+    let name = format!("{name}{AUROC_SUFFIX}");
+    let values = sites.values().filter_map(|metrics| metrics.get(&name));
+    let histograms = values.filter_map(|value| Some((value.statistic.as_deref()?, u64::from(value.record_count))));
+    let (pooled, site_count) = Statistic::pool_sums(histograms.clone().map(|it| it.0)).into_iter().next()?;
+    let record_count = histograms.filter(|it| it.0.definition == pooled.definition).map(|it| it.1).sum();
+    let estimate = ScoreHistogram::decode(&pooled)?.estimate_metrics()[index];
+    Some(MetricMean { mean: estimate.value, record_count, site_count, deviation: Some(estimate.standard_error) })
+}
+
+/// Leaves out the cohort statistics.
 pub fn compute_means(sites: &SiteMetrics) -> BTreeMap<String, MetricMean> {
     let mut sums = BTreeMap::<&str, MetricMean>::new();
-    for (name, metric) in sites.values().flat_map(|metrics| metrics.iter()) {
+    let values = sites.values().flat_map(|metrics| metrics.iter());
+    for (name, metric) in values.filter(|(_, metric)| metric.get_cohort_statistic().is_none()) {
         let sum = sums.entry(name).or_default();
         sum.mean += metric.value * f64::from(metric.record_count);
         sum.record_count += u64::from(metric.record_count);
         sum.site_count += 1;
     }
     let divide_sum = |sum: MetricMean| MetricMean { mean: sum.mean / sum.record_count as f64, ..sum };
-    sums.into_iter().map(|(name, sum)| (name.to_owned(), divide_sum(sum))).collect()
+    sums.into_iter().map(|(name, sum)| (name.to_owned(), pool_scores(sites, name).unwrap_or(divide_sum(sum)))).collect()
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -203,6 +269,9 @@ pub struct EvaluationQuery {
     /// Adds every site's metrics to the means.
     #[serde(default)]
     pub all_sites: bool,
+    /// Selects the sites' values that have noisy sums, with those sums, instead of their metrics.
+    #[serde(default)]
+    pub statistics: bool,
 }
 
 /// The evaluations of the highest versions of a range, in ascending order.

@@ -29,6 +29,7 @@ pub mod routers;
 pub mod schedule;
 pub mod settings;
 pub mod site_state;
+pub mod statistics;
 pub mod status;
 pub mod study;
 pub mod submission;

@@ -20,6 +20,7 @@ use crate::model_files::ModelFiles;
 use crate::placement::ReplicaMove;
 use crate::privacy::{DeclaredNoise, NoisySum, PrivacyDeclaration, PrivacyMode, SitePrivacy};
 use crate::schedule::MaxCloseDelay;
+use crate::statistics::{Statistic, StatisticDefinition};
 use crate::study::{NewStudy, StudyMembers, StudySource};
 use crate::*;
 
@@ -127,7 +128,13 @@ declare_field_levels!(SubmissionSize { V3: [token_count, rms, group_rms, noise_d
 
 declare_field_levels!(UsualSize { V3: [share, scale] });
 
-declare_field_levels!(MetricReport { V2: [version, record_count, metrics], V5: [deviations] });
+declare_field_levels!(MetricReport { V2: [version, record_count, metrics], V5: [deviations, statistics] });
+
+declare_field_levels!(Statistic { V5: [definition, sums, deviation] });
+
+declare_variant_levels!(StatisticDefinition {
+    V5: [Count, Mean { low, high }, Histogram { edges }, Categories { names }, Scores { edges, threshold }],
+});
 
 declare_field_levels!(BestVersion { V2: [version, metric, mean, site_count] });
 

@@ -93,7 +93,7 @@ fn register_evaluations(registry: &mut Registry, evaluations: &BTreeMap<Version,
             site_counts.get_or_create(&labels).set(mean.site_count.into());
         }
         for (site, metrics) in sites {
-            for (name, metric) in metrics.iter() {
+            for (name, metric) in metrics.iter().filter(|(_, metric)| metric.get_cohort_statistic().is_none()) {
                 site_values.get_or_create(&vec![("metric", name.clone()), ("site", site.clone())]).set(metric.value);
             }
         }

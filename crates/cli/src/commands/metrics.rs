@@ -48,6 +48,7 @@ impl MetricsCommand {
             to_version: version.or(to_version),
             site,
             all_sites,
+            statistics: false,
         };
         let page =
             admin.read_with_either_role(context, async |client| client.list_evaluations(query.clone()).await).await?;
@@ -66,7 +67,12 @@ fn iterate_rows(page: &EvaluationPage) -> impl Iterator<Item = (Version, Option<
         let means = evaluation.means.iter().map(|(name, mean)| (evaluation.version, None, name, *mean));
         means.chain(evaluation.sites.iter().flat_map(move |(site, metrics)| {
             metrics.iter().map(move |(name, metric)| {
-                let value = MetricMean { mean: metric.value, record_count: metric.record_count.into(), site_count: 1 };
+                let value = MetricMean {
+                    mean: metric.value,
+                    record_count: metric.record_count.into(),
+                    site_count: 1,
+                    deviation: metric.deviation,
+                };
                 (evaluation.version, Some(site.as_str()), name, value)
             })
         }))
@@ -74,7 +80,7 @@ fn iterate_rows(page: &EvaluationPage) -> impl Iterator<Item = (Version, Option<
 }
 
 fn format_csv(page: &EvaluationPage) -> String {
-    let lines = iterate_rows(page).map(|(version, site, name, MetricMean { mean, record_count, site_count })| {
+    let lines = iterate_rows(page).map(|(version, site, name, MetricMean { mean, record_count, site_count, .. })| {
         format!("\n{version},{},{name},{mean:?},{record_count},{site_count}", site.unwrap_or_default())
     });
     std::iter::once("version,site,metric,value,record_count,site_count".to_owned()).chain(lines).collect()

@@ -88,6 +88,7 @@ async fn evaluate_version(site: &Site, noisy_loss: f64) -> Result<()> {
         let charge = site.plan_charge(terms, vec![b"ada".to_vec()]).await?.unwrap();
         let reports = ["loss", "error"].map(|name| MetricReport {
             deviations: Default::default(),
+            statistics: Default::default(),
             version: base_version,
             record_count: 1,
             metrics: [(name.into(), noisy_loss)].into(),

@@ -1,13 +1,15 @@
 //! The metrics that sites report for a version.
 
+use std::sync::Arc;
+
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use moefed_ledger::archive::{MetricRecord, format_evaluation_key};
 use moefed_ledger::{Ledger, Operation};
 use moefed_protocol::evaluation::{
-    Evaluation, EvaluationPage, EvaluationQuery, MetricReport, MetricValue, ReportResponse, ReportStatus, SiteMetrics,
-    compute_means,
+    Evaluation, EvaluationPage, EvaluationQuery, MetricMean, MetricReport, MetricValue, ReportResponse, ReportStatus,
+    SiteMetrics, compute_means,
 };
 use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, Version};
 use serde::Deserialize;
@@ -18,7 +20,7 @@ use super::error::HttpResult;
 use super::extractors::{Query, read_json};
 use crate::node::NodeContext;
 
-const MAX_REPORT_BYTES: usize = 16 << 10;
+const MAX_REPORT_BYTES: usize = 256 << 10;
 /// A page ends once it has read this many values. Each version also counts as `VERSION_COST` values.
 const PAGE_VALUE_COUNT: usize = 100_000;
 const VERSION_COST: usize = 100;
@@ -62,6 +64,7 @@ pub(super) async fn report_metrics(
     let sequence = sequence.filter(|_| feature_level >= FeatureLevel::V3);
     if feature_level < FeatureLevel::V5 {
         report.deviations.clear();
+        report.statistics.clear();
     }
     let operation = Operation::ReportMetrics { site: caller.name.to_string(), report: report.clone(), sequence };
     let mut response = ReportResponse { status: ReportStatus::Accepted, min_sequence: None };
@@ -75,7 +78,7 @@ pub(super) async fn report_metrics(
                 result => result?.remove(&*caller.name).unwrap_or_default(),
             };
             // The first attempt may have preceded the rise of the feature level.
-            let omit_deviation = |value: &MetricValue| MetricValue { deviation: None, ..*value };
+            let omit_deviation = |value: &MetricValue| (value.value, value.record_count);
             if report
                 .iterate_values()
                 .any(|(name, value)| recorded.get(name).map(omit_deviation) != Some(omit_deviation(&value)))
@@ -131,16 +134,35 @@ pub(super) async fn list_evaluations(
             break;
         }
         let mut sites = load_metrics(&context, version).await?;
-        value_count += VERSION_COST + sites.values().map(|metrics| metrics.len()).sum::<usize>();
+        value_count +=
+            VERSION_COST + sites.values().flat_map(|metrics| metrics.values()).map(count_values).sum::<usize>();
         let means = compute_means(&sites);
         sites.retain(|site, _| query.all_sites || query.site.as_ref() == Some(site));
-        page.versions.extend((!means.is_empty()).then_some(Evaluation { version, means, sites }));
+        select_values(&mut sites, query.statistics);
+        page.versions.extend((!(means.is_empty() && sites.is_empty())).then_some(Evaluation { version, means, sites }));
     }
     page.versions.reverse();
     if caller.is_site() {
         restrict_to_site(&mut page, min_open_version);
     }
     Ok(Json(page))
+}
+
+fn count_values(value: &MetricValue) -> usize {
+    1 + value.statistic.as_ref().map_or(0, |statistic| statistic.sums.len())
+}
+
+/// Keeps either the values that have noisy sums, or the metrics without their sums.
+fn select_values(sites: &mut SiteMetrics, selects_statistics: bool) {
+    sites.retain(|_, metrics| {
+        if selects_statistics {
+            Arc::make_mut(metrics).retain(|_, value| value.statistic.is_some());
+        } else if metrics.values().any(|value| value.statistic.is_some()) {
+            Arc::make_mut(metrics)
+                .retain(|_, value| value.statistic.take().is_none_or(|it| !it.definition.is_cohort_statistic()));
+        }
+        !metrics.is_empty()
+    });
 }
 
 /// Removes what would reveal another site's value or count: the counts, a mean of few sites, and a mean that can still
@@ -150,7 +172,7 @@ fn restrict_to_site(page: &mut EvaluationPage, min_open_version: Version) {
     page.best.take_if(|best| !is_visible(best.version, std::mem::take(&mut best.site_count)));
     for Evaluation { version, means, .. } in &mut page.versions {
         means.retain(|_, mean| is_visible(*version, mean.site_count));
-        means.values_mut().for_each(|mean| (mean.record_count, mean.site_count) = (0, 0));
+        means.values_mut().for_each(|mean| *mean = MetricMean { mean: mean.mean, ..MetricMean::default() });
     }
     page.versions.retain(|evaluation| !(evaluation.means.is_empty() && evaluation.sites.is_empty()));
 }

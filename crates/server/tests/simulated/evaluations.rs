@@ -90,7 +90,8 @@ fn metrics_and_the_best_version_survive_restarts_and_a_restore() {
         }
         let query = EvaluationQuery { all_sites: true, ..EvaluationQuery::default() };
         let page = cluster.admin.list_evaluations(query.clone()).await.unwrap();
-        let expected = [1, 3, 5].map(|it| (it, MetricMean { mean: it as f64, record_count: 100, site_count: 1 }));
+        let expected =
+            [1, 3, 5].map(|it| (it, MetricMean { mean: it as f64, record_count: 100, site_count: 1, deviation: None }));
         assert_eq!(Vec::from_iter(page.versions.iter().map(|it| (it.version.0, it.means["loss"]))), expected);
         assert_eq!(cluster.wait_until_ready().await.pinned_versions, [Version(1)]);
 

@@ -136,7 +136,7 @@ export function renderQuality(state) {
     );
   }
   const [reports, judgement] = [listReports(evaluations, metric), judgeMetric(state, metric)];
-  const means = listMeans(reports);
+  const means = listMeans(reports, evaluations, metric);
   const best = evaluations.best?.metric === metric ? evaluations.best : null;
   replaceContent("quality-plot", createPlot(judgement, reports, means, best, selection));
   replaceContent(

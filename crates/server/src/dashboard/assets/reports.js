@@ -75,7 +75,9 @@ const computeMeanError = (reports) =>
  * A mean `isShifted` if sites that joined or left account for more of its change than its standard error. That part is
  * the change of the mean, less the change among the sites that reported both versions.
  */
-export function listMeans(reports) {
+export function listMeans(reports, { versions }, metric) {
+  // Only the cluster has the histograms from which it pools a metric of scores.
+  const clusterMeans = new Map(versions.map(({ version, means }) => [version, getOwnValue(means, metric)]));
   const groups = [...Map.groupBy(reports, (report) => report.version).values()];
   return groups.map((group, index) => {
     const previousGroup = groups[index - 1] ?? group;
@@ -86,9 +88,10 @@ export function listMeans(reports) {
     const [common, previousCommon] = [selectCommon(group, previousGroup), selectCommon(previousGroup, group)];
     const value = computeMean(group);
     const shift = value - computeMean(common) - (computeMean(previousGroup) - computeMean(previousCommon));
+    const clusterMean = clusterMeans.get(group[0].version);
     return {
       version: group[0].version,
-      value,
+      value: clusterMean?.deviation === undefined ? value : clusterMean.mean,
       siteCount: group.length,
       joinedCount: group.length - common.length,
       leftCount: previousGroup.length - common.length,
