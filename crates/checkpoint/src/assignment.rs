@@ -20,7 +20,7 @@ use crate::ties::{ALIAS_KEY_PREFIX, Ties};
 #[cfg_attr(feature = "clap", derive(clap::Args))]
 #[cfg_attr(feature = "clap", command(next_help_heading = "Model layout", about = None, long_about = None))]
 pub struct LayoutOptions {
-    /// The model family's tensor names [default: experts.N.* and gate.*, unless the layout file has rules]
+    /// The model family's tensor names [default: experts.N.* and gate.*, also nested, unless the layout file has rules]
     #[cfg_attr(feature = "clap", arg(long))]
     pub preset: Option<Preset>,
     /// A TOML file of rules that give tensors their roles; they precede the preset's
@@ -73,12 +73,17 @@ impl Checkpoint {
             return Err(LayoutError(format!("pattern {:?} of the layout file matches no tensor", rule.pattern)).into());
         }
         let has_expert_rule = file.rules.iter().any(|rule| is_expert_role(rule.role));
-        let preset = options.preset.or(file.preset).or((!has_expert_rule).then_some(Preset::Default));
-        let rules: Vec<Rule> = file.rules.into_iter().chain(preset.into_iter().flat_map(compile_preset)).collect();
+        let mut preset = options.preset.or(file.preset).or((!has_expert_rule).then_some(Preset::Default));
+        if preset == Some(Preset::Default) && !has_expert_rule && !self.has_experts(&compile_preset(Preset::Default)) {
+            preset = Some(Preset::Nested);
+        }
+        let upcycling_rules = self.compile_upcycling_rules()?;
+        let backbone = options.backbone.or(file.backbone).or(upcycling_rules.is_some().then_some(Backbone::Frozen));
+        let mut rules = file.rules;
+        rules.extend(preset.into_iter().flat_map(compile_preset).chain(upcycling_rules.into_iter().flatten()));
         if !self.has_experts(&rules) {
             return Err(LayoutError(format!("no tensor is an expert's; {}", self.suggest_presets())).into());
         }
-        let backbone = options.backbone.or(file.backbone);
         let ties = self.resolve_ties(file.tied)?;
         let assignments = self.assign_roles(&rules, backbone, &ties)?;
         let mut metadata = self.metadata.clone();
@@ -114,7 +119,7 @@ impl Checkpoint {
         tensors.map(|(name, tensor)| assign_role(name, tensor, rules, backbone)).collect()
     }
 
-    fn has_match(&self, rule: &Rule) -> bool {
+    pub(crate) fn has_match(&self, rule: &Rule) -> bool {
         self.tensors.iter().any(|(name, tensor)| rule.match_tensor(name, &tensor.shape).is_some())
     }
 
@@ -143,7 +148,8 @@ impl Checkpoint {
                  not supported: an expert must have its own tensors, or one index on axis 0",
                 tensor.shape
             ),
-            None => "name the tensors experts.<index>.* and gate.*, or pass a layout file with --layout that gives \
+            None => "make a dense model sparse with moefed.torch.upcycle, name the tensors experts.<index>.* and \
+                     gate.*, or pass a layout file with --layout that gives \
                      them the role expert, or fused_experts if an expert is one index on axis 0, as in Doge's tables"
                 .into(),
         }

@@ -14,12 +14,13 @@ use regex::Regex;
 use serde::Deserialize;
 
 use crate::error::{CheckpointError, Result};
+use crate::model_files::parse_config;
 use crate::reader::{Checkpoint, Storage, StoredTensor};
 use crate::text_file::read_text;
-use crate::ties::read_tied_vocabulary_size;
 
 /// The limit that the safetensors format sets on a header. It also applies to an index.
 const MAX_HEADER_BYTES: u64 = 100_000_000;
+const MAX_CONFIG_BYTES: u64 = 16 << 20;
 const INDEX_SUFFIX: &str = ".safetensors.index.json";
 
 struct FileStorage {
@@ -47,10 +48,8 @@ pub(crate) fn open_checkpoint(path: &Path) -> Result<Checkpoint> {
     }
     let is_index = path.extension().is_some_and(|extension| extension == "json");
     let checkpoint = if is_index { open_shards(&path)? } else { open_file(&path)? };
-    Ok(Checkpoint {
-        tied_vocabulary_size: read_tied_vocabulary_size(&path.with_file_name("config.json")),
-        ..checkpoint
-    })
+    let config = read_text(&path.with_file_name("config.json"), MAX_CONFIG_BYTES).ok();
+    Ok(Checkpoint { config: config.and_then(|text| parse_config(&text).ok()).unwrap_or_default(), ..checkpoint })
 }
 
 fn find_checkpoint_file(directory: &Path) -> Result<PathBuf> {
@@ -143,7 +142,7 @@ fn open_file(path: &Path) -> Result<Checkpoint> {
         tensors.insert(name, tensor);
     }
     let metadata = header.metadata().clone().into_iter().flatten().collect();
-    Ok(Checkpoint { tensors, metadata, tied_vocabulary_size: None })
+    Ok(Checkpoint { tensors, metadata, config: Default::default() })
 }
 
 fn describe_foreign_file(prefix: [u8; 8]) -> String {

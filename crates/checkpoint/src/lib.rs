@@ -14,6 +14,7 @@ mod reader;
 mod rules;
 mod text_file;
 mod ties;
+mod upcycling;
 mod writer;
 
 pub use assignment::{Inspection, LayoutOptions, MoeLayer};

@@ -23,8 +23,10 @@ pub(crate) enum RuleRole {
 #[cfg_attr(feature = "clap", derive(clap::ValueEnum))]
 #[serde(rename_all = "kebab-case")]
 pub enum Preset {
-    /// experts.N.* and gate.*
+    /// experts.N.* and gate.*; nested if no tensor has the first name
     Default,
+    /// LAYER.experts.N.*, with LAYER.gate or LAYER.router
+    Nested,
     /// Mixtral: experts.N.w1, w2 and w3
     Mixtral,
     /// Qwen2-MoE and Qwen3-MoE: experts.N.gate_proj, up_proj and down_proj
@@ -38,14 +40,23 @@ pub enum Preset {
 }
 
 impl Preset {
-    pub(crate) const ALL: [Self; 6] =
-        [Self::Default, Self::Mixtral, Self::QwenMoe, Self::Olmoe, Self::Switch, Self::Fused];
+    pub(crate) const ALL: [Self; 7] =
+        [Self::Default, Self::Nested, Self::Mixtral, Self::QwenMoe, Self::Olmoe, Self::Switch, Self::Fused];
 
     pub(crate) fn list_patterns(self) -> &'static [(&'static str, RuleRole)] {
         match self {
             Self::Default => {
                 &[("experts.{expert}.*", Expert), ("gate.weight", Router), ("gate.bias", Router), ("gate.*", Shared)]
             }
+            Self::Nested => &[
+                ("{layer}.experts.{expert}.*", Expert),
+                ("{layer}.router.gate.weight", Router),
+                ("{layer}.router.weight", Router),
+                ("{layer}.router.bias", Router),
+                ("{layer}.gate.wg.weight", Router),
+                ("{layer}.gate.weight", Router),
+                ("{layer}.gate.bias", Router),
+            ],
             Self::Mixtral => &[("{layer}.experts.{expert}.w*", Expert), ("{layer}.gate.weight", Router)],
             Self::QwenMoe | Self::Olmoe => &[
                 ("{layer}.experts.{expert}.*_proj.*", Expert),

@@ -68,8 +68,8 @@ fn subtract_base(value: &mut f32, base: f32) {
 pub struct Checkpoint {
     pub(crate) tensors: BTreeMap<String, StoredTensor>,
     pub(crate) metadata: BTreeMap<String, String>,
-    /// The vocabulary size, if a config.json beside the checkpoint ties the word embeddings.
-    pub(crate) tied_vocabulary_size: Option<u64>,
+    /// The config.json beside the checkpoint; null if there is no valid one.
+    pub(crate) config: serde_json::Value,
 }
 
 impl Checkpoint {

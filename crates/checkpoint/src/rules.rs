@@ -28,9 +28,9 @@ pub enum Backbone {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct RuleSpec {
-    pattern: String,
-    role: RuleRole,
+pub(crate) struct RuleSpec {
+    pub pattern: String,
+    pub role: RuleRole,
 }
 
 #[derive(Debug, Deserialize)]

@@ -4,19 +4,15 @@
 //! write the source's values under that name too.
 
 use std::collections::BTreeMap;
-use std::path::Path;
 
 use moefed_protocol::ModelLayout;
 use serde_json::Value;
 
 use crate::error::{CheckpointError, Result};
-use crate::model_files::parse_config;
 use crate::reader::{Checkpoint, StoredTensor};
-use crate::text_file::read_text;
 
 /// Followed by an alias, it is a key of the layout's metadata whose value is the source.
 pub(crate) const ALIAS_KEY_PREFIX: &str = "moefed.tied.";
-const MAX_CONFIG_BYTES: u64 = 16 << 20;
 const COMPARISON_BYTES: u64 = 1 << 20;
 
 /// Maps each alias to its source.
@@ -28,9 +24,8 @@ pub fn iterate_ties(layout: &ModelLayout) -> impl Iterator<Item = (&str, &str)> 
     entries.filter_map(|(key, source)| Some((key.strip_prefix(ALIAS_KEY_PREFIX)?, source.as_str())))
 }
 
-/// Returns `vocab_size` if `config_path` is a configuration of transformers that ties the word embeddings.
-pub(crate) fn read_tied_vocabulary_size(config_path: &Path) -> Option<u64> {
-    let config = parse_config(&read_text(config_path, MAX_CONFIG_BYTES).ok()?).ok()?;
+/// Returns `vocab_size` if `config` is a configuration of transformers that ties the word embeddings.
+fn find_tied_vocabulary_size(config: &Value) -> Option<u64> {
     let get_value = |key: &str| config.get(key).or(config["text_config"].get(key));
     get_value("vocab_size")?.as_u64().filter(|_| get_value("tie_word_embeddings") == Some(&Value::Bool(true)))
 }
@@ -78,7 +73,8 @@ impl Checkpoint {
 
     /// Like transformers, this leaves embeddings untied if their values differ.
     fn find_tied_embeddings(&self) -> Result<Ties> {
-        let is_embedding = |shape: &[u64]| shape.len() == 2 && Some(shape[0]) == self.tied_vocabulary_size;
+        let vocabulary_size = find_tied_vocabulary_size(&self.config);
+        let is_embedding = |shape: &[u64]| shape.len() == 2 && Some(shape[0]) == vocabulary_size;
         let mut embeddings: Vec<_> = (self.tensors.iter())
             .filter(|(name, _)| ["embed", "wte", "shared.", "lm_head"].iter().any(|word| name.contains(word)))
             .filter(|(_, tensor)| is_embedding(&tensor.shape))

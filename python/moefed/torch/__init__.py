@@ -8,6 +8,7 @@ from moefed.torch.loop.site import Site
 from moefed.torch.loop.training_round import TrainingRound
 from moefed.torch.loop.upload_planner import RoundReceipt, Selection, UploadPolicy
 from moefed.torch.observe.description import ModelDescription
+from moefed.torch.upcycling import load_upcycled, upcycle
 
 __all__ = [
     "ModelDescription",
@@ -19,5 +20,7 @@ __all__ = [
     "Site",
     "TrainingRound",
     "UploadPolicy",
+    "load_upcycled",
     "record_routing",
+    "upcycle",
 ]

@@ -1,6 +1,6 @@
 //! Roles from presets, layout files and the backbone option.
 
-use moefed_checkpoint::{Backbone, CheckpointError, Inspection, LayoutOptions, Preset};
+use moefed_checkpoint::{Backbone, Checkpoint, CheckpointError, Inspection, LayoutOptions, Preset};
 use moefed_protocol::{ExpertIndex, TensorRole};
 use safetensors::Dtype;
 
@@ -44,6 +44,43 @@ fn default_layout_needs_no_options() {
 }
 
 #[test]
+fn default_layout_finds_nested_experts_only_without_top_level_ones() {
+    let options = LayoutOptions { backbone: Some(Backbone::Frozen), ..Default::default() };
+    let expected_roles = [
+        ("blocks.2.experts.0.gate.weight", create_expert_role(0)),
+        ("blocks.2.experts.1.gate.weight", create_expert_role(1)),
+        ("blocks.2.gate.bias", create_router_role(0)),
+        ("blocks.10.experts.0.up", create_expert_role(2)),
+        ("blocks.10.experts.1.up", create_expert_role(3)),
+        ("blocks.10.router.weight", create_router_role(2)),
+    ];
+    let names = expected_roles.map(|(name, _)| name);
+    let inspection = inspect_names(&names, &options).unwrap();
+    assert_eq!(names.map(|name| (name, get_role(&inspection, name))), expected_roles);
+    assert_error_contains(inspect_names(&names[..5], &options), "layer without a router");
+    let inspection = inspect_names(&[&names[..], &["experts.0.a", "experts.1.a", "gate.weight"]].concat(), &options);
+    let inspection = inspection.unwrap();
+    assert_eq!(names.map(|name| get_role(&inspection, name)), [TensorRole::Frozen; 6]);
+}
+
+#[test]
+fn upcycled_model_shares_the_declared_modules_and_freezes_the_rest() {
+    let names = ["a.experts.0.up", "a.experts.1.up", "a.gate.weight", "head.weight", "header.weight"];
+    let inspect_model = |module: &str, backbone| {
+        let directory = TestDirectory::new();
+        let tensors = create_tensors(Dtype::F32, &names.map(|name| (name, &[2, 3][..])));
+        directory.write_file("model.safetensors", serialize_tensors(&tensors));
+        directory.write_file("config.json", format!(r#"{{"moefed_upcycling": {{"shared_modules": ["{module}"]}}}}"#));
+        let inspection =
+            Checkpoint::open(directory.0.path())?.inspect(&LayoutOptions { backbone, ..Default::default() });
+        inspection.map(|inspection| [names[3], names[4]].map(|name| get_role(&inspection, name)))
+    };
+    assert_eq!(inspect_model("head", None).unwrap(), [TensorRole::Shared, TensorRole::Frozen]);
+    assert_eq!(inspect_model("head", Some(Backbone::Shared)).unwrap(), [TensorRole::Shared; 2]);
+    assert_error_contains(inspect_model("classifier", None), "shared_modules");
+}
+
+#[test]
 fn presets_number_experts_across_layers_in_numeric_order() {
     for (preset, block, expert_name, router_name) in [
         (Preset::Mixtral, "model.layers.L.block_sparse_moe", "experts.N.w2.weight", "gate.weight"),
@@ -69,7 +106,12 @@ fn presets_number_experts_across_layers_in_numeric_order() {
         for (name, expected_role) in &expected_roles {
             assert_eq!(get_role(&inspection, name), *expected_role, "{name}");
         }
-        assert_error_contains(inspect_names(&names, &Default::default()), &format!("--preset {preset}"));
+        let other_options = create_options(Preset::Fused, Some(Backbone::Shared));
+        assert_error_contains(inspect_names(&names, &other_options), &format!("--preset {preset}"));
+        match inspect_names(&names, &LayoutOptions { backbone: Some(Backbone::Shared), ..Default::default() }) {
+            result if preset == Preset::Switch => assert_error_contains(result, "--preset switch"),
+            result => assert_eq!(result.unwrap().layout.get_tensors(), inspection.layout.get_tensors()),
+        }
         assert_error_contains(inspect_names(&names, &create_options(preset, None)), "gate_proj.weight matches no rule");
     }
 }
