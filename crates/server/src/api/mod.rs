@@ -87,6 +87,7 @@ fn collect_routes() -> OpenApiRouter<NodeContext> {
         .routes(routes!(monitoring::get_metrics))
         .routes(routes!(monitoring::check_health))
         .routes(routes!(monitoring::check_readiness))
+        .routes(routes!(monitoring::check_caught_up))
         .routes(routes!(monitoring::get_openapi))
 }
 

@@ -69,6 +69,19 @@ pub(super) async fn check_readiness(State(context): State<NodeContext>) -> HttpR
     Ok("ready\n")
 }
 
+/// Check that this node has caught up
+///
+/// This is the status's `ready`. Once it holds for every node, any one of them may be restarted.
+#[utoipa::path(
+    get, path = "/readyz/caught-up", tag = "public", security(()), responses((status = 200, body = String))
+)]
+pub(super) async fn check_caught_up(State(context): State<NodeContext>) -> HttpResult<&'static str> {
+    if context.ledger.read(Ledger::is_open) && probes::build_probe(&context).await.is_ready() {
+        return Ok("caught up\n");
+    }
+    Err(moefed_protocol::ApiError::unavailable("this node has not caught up: `moefed status` has the cause").into())
+}
+
 /// Get this description
 #[utoipa::path(get, path = "/v1/openapi.json", tag = "public", security(()), responses((status = 200, body = Object)))]
 pub(super) async fn get_openapi() -> Response {
