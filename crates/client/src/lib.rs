@@ -7,6 +7,7 @@
 mod admin;
 pub mod budget;
 mod connection;
+mod enrolment;
 mod error;
 mod evaluations;
 mod options;
@@ -22,6 +23,7 @@ pub use admin::{
     Admin, AuditReport, BackupDamage, BackupDirectory, BackupOutcome, ClusterSpec, ExpertShares, KnownAccounts,
     Predecessor, SiteShare, list_assigned_tokens,
 };
+pub use enrolment::register_token;
 pub use error::{ClientError, Result};
 pub use options::{ClientOptions, Event, Observer};
 pub use package_client::PackageClient;

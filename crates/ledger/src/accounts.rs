@@ -51,6 +51,13 @@ impl Accounts {
         self.names_by_token.contains_key(token_hash) || self.revoked_token_hashes.contains(token_hash)
     }
 
+    pub fn check_token_unused(&self, name: &str, token_hash: &Hash) -> Result<(), ApiError> {
+        if self.is_token_used(token_hash) {
+            return Err(create_conflict(format!("the new token of account {name} is already in use")));
+        }
+        Ok(())
+    }
+
     /// Revokes the accounts that have one of these tokens. The caller ensures that an operator stays active.
     pub fn revoke_tokens(&mut self, token_hashes: &BTreeSet<Hash>) {
         for name in token_hashes.iter().filter_map(|token_hash| self.names_by_token.get(token_hash)) {
@@ -102,9 +109,7 @@ impl Accounts {
         if account.spec.token_hash == token_hash && account.state != AccountState::Revoked {
             return Ok(());
         }
-        if self.is_token_used(&token_hash) {
-            return Err(create_conflict(format!("the new token of account {name} is already in use")));
-        }
+        self.check_token_unused(name, &token_hash)?;
         self.names_by_token.remove(&account.spec.token_hash);
         account.replace_token(token_hash);
         self.insert_account(account);

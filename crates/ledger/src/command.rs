@@ -23,7 +23,7 @@ use crate::{NodeStorage, SubmissionLookup};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Command {
-    /// Unix time on the proposer's clock. It affects deadlines and records, never a verdict.
+    /// Unix time on the proposer's clock. It affects deadlines, expiries and records, never a submission's verdict.
     pub time_ms: u64,
     pub operation: Operation,
 }
@@ -90,6 +90,11 @@ pub enum Operation {
     ExecuteAction {
         operator: String,
         request: ActionRequest,
+    },
+    /// Gives the invited site this token, or records that its invitation was presented with a second one.
+    EnrolSite {
+        invitation_id: Hash,
+        token_hash: Hash,
     },
     /// Records that a node has been down for `replace_node_after`, or that it is back.
     SetNodeFailed {
@@ -188,6 +193,7 @@ impl RequiredLevel for Operation {
             Self::ArchiveManifests(ids) | Self::EvictSubmissions(ids) => combine_levels!(V2, ids),
             Self::PublishRound { round, placement_epoch, hashes: _ } => combine_levels!(V1, round, placement_epoch),
             Self::ExecuteAction { operator, request } => combine_levels!(V1, operator, request),
+            Self::EnrolSite { invitation_id, token_hash } => combine_levels!(V5, invitation_id, token_hash),
             Self::SetSilentNodes(_) => FeatureLevel::V5,
             Self::SetNodeFailed { node, is_failed } => combine_levels!(V1, node, is_failed),
             Self::ApplyMovePlan(MovePlan { placement_epoch, changes }) => combine_levels!(V1, placement_epoch, changes),
@@ -254,6 +260,7 @@ impl Operation {
                     | Self::CreateCluster(_)
                     | Self::RestoreCluster(_)
                     | Self::CreateStudy { .. }
+                    | Self::EnrolSite { .. }
                     | Self::RaiseFeatureLevel { .. }
                     | Self::SetNodeFailed { .. }
                     | Self::SetSilentNodes(_)

@@ -13,6 +13,7 @@ mod automatic_reservations;
 mod backup;
 mod best_version;
 mod command;
+mod enrolment;
 mod evaluations;
 mod feature_level;
 mod invariants;

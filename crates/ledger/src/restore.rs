@@ -84,6 +84,7 @@ impl Ledger {
         ledger.former_nodes = restore.former_nodes.clone();
         ledger.load_backup(restore, archive)?;
         ledger.accounts.revoke_tokens(&backup.revoked_token_hashes);
+        ledger.expire_invitations()?;
         let Some(timeline) = restore.timeline else {
             return ledger.authorize_caller(restore.operator_token_hash).map(|()| ledger);
         };

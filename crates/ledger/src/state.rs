@@ -18,6 +18,7 @@ use crate::accounts::Accounts;
 use crate::actions::ActionLog;
 use crate::archive::ArchiveRecords;
 use crate::automatic_reservations::SiteFits;
+use crate::enrolment::Enrolment;
 use crate::evaluations::Evaluations;
 use crate::manifests::ArchivedSubmission;
 use crate::outlier_window::OutlierWindow;
@@ -59,6 +60,9 @@ pub struct Ledger {
     pub(crate) settings: Settings,
     #[serde(skip_serializing_if = "Shared::is_copy")]
     pub(crate) accounts: Shared<Accounts>,
+    /// By the id of the invitation.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(crate) enrolments: BTreeMap<Hash, Enrolment>,
     pub(crate) actions: ActionLog,
     #[serde(skip_serializing_if = "Shared::is_copy")]
     pub(crate) nodes: Shared<BTreeMap<NodeId, NodeRecord>>,
@@ -234,6 +238,9 @@ impl Ledger {
             Operation::SetStudyReadOnly => self.set_read_only(),
             Operation::EvictSubmissions(ids) => self.evict_submissions(&ids),
             Operation::ExecuteAction { operator, request } => self.execute_action(operator, request, time_ms, archive),
+            Operation::EnrolSite { invitation_id, token_hash } => {
+                self.enrol_site(invitation_id, token_hash, time_ms, archive)
+            }
             Operation::SetSilentNodes(nodes) => self.set_silent_nodes(nodes),
             Operation::SetNodeFailed { node, is_failed } => self.set_node_failed(node, is_failed),
             Operation::ApplyMovePlan(plan) => self.apply_move_plan(plan),

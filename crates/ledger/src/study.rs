@@ -43,6 +43,7 @@ impl Ledger {
         // A site of release 0.3.1 takes the rounds above this value for discarded.
         self.restores.insert(version, if previous.is_new_cluster { Version(version.0 - 1) } else { final_version });
         self.accounts.revoke_tokens(&previous.revoked_token_hashes);
+        self.expire_invitations()?;
         self.versions = std::mem::take(&mut self.versions).into_values().map(|hashes| (version, hashes)).collect();
         self.first_version = version;
         self.earlier_first_versions = previous.earlier_first_versions.clone();

@@ -12,6 +12,7 @@ pub mod feature_level;
 pub mod fit;
 pub mod identifiers;
 pub mod instructions;
+pub mod invitation;
 pub mod layout;
 pub mod limits;
 mod literal_json;

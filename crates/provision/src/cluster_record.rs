@@ -24,6 +24,8 @@ use crate::files::{append_private_file, create_inherited_directory, read_json, w
 
 const ACCOUNTS_FILE: &str = "accounts.json";
 const COMMANDS_FILE: &str = "commands.log";
+/// Keeps a request well below the limit on request bodies.
+const ACCOUNTS_PER_REQUEST: usize = 5000;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct ClusterRecord {
@@ -192,8 +194,11 @@ impl Deployment {
 
     /// Registers the accounts of `specs`, whose files this directory has.
     pub async fn add_accounts(&self, client: &Admin, specs: &[AccountSpec]) -> Result<()> {
-        client.execute(AdminAction::AddAccounts { accounts: specs.to_vec() }).await?;
-        self.update_record(|record| specs.iter().cloned().for_each(|spec| record.accounts.record_token(spec))).map(drop)
+        for batch in specs.chunks(ACCOUNTS_PER_REQUEST) {
+            client.execute(AdminAction::AddAccounts { accounts: batch.to_vec() }).await?;
+            self.update_record(|record| batch.iter().cloned().for_each(|spec| record.accounts.record_token(spec)))?;
+        }
+        Ok(())
     }
 
     pub fn log_command(&self, command: &LoggedCommand) -> Result<()> {

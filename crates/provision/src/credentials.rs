@@ -208,7 +208,7 @@ impl LockedDeployment {
         Ok(updated_names)
     }
 
-    fn check_account_names(&self, names: &[String], role: Role) -> Result<()> {
+    pub(crate) fn check_account_names(&self, names: &[String], role: Role) -> Result<()> {
         let known_accounts = self.inventory.accounts.values().map(|account| (account.name.as_str(), account.role));
         let mut accounts: BTreeMap<_, _> = known_accounts.map(|account| (account.0.to_lowercase(), account)).collect();
         for name in names {
@@ -345,8 +345,8 @@ impl LockedDeployment {
         write_toml(path, SECRET_COMMENT, &config)
     }
 
-    /// Returns how `role` reaches the cluster, and writes the authority that it trusts to `directory`.
-    fn prepare_connection(&self, directory: &Path, role: Role) -> Result<ConnectionConfig> {
+    /// Returns how `role` reaches the cluster, and the contents of that `ca_file`.
+    pub(crate) fn describe_connection(&self, role: Role) -> Result<(ConnectionConfig, Option<Vec<u8>>)> {
         let description = &self.inventory.description;
         let public_address = description.get_public_address(role);
         let addresses = match &public_address {
@@ -358,6 +358,13 @@ impl LockedDeployment {
             Some(TrustAnchor::File(path)) => Some(read_input(path)?),
             Some(TrustAnchor::System) => None,
         };
+        let ca_file = ca_pem.as_ref().map(|_| CA_FILE.into());
+        Ok((ConnectionConfig { addresses, ca_file, connect_to_nodes: public_address.is_none() }, ca_pem))
+    }
+
+    /// Returns how `role` reaches the cluster, and writes the authority that it trusts to `directory`.
+    fn prepare_connection(&self, directory: &Path, role: Role) -> Result<ConnectionConfig> {
+        let (connection, ca_pem) = self.describe_connection(role)?;
         if let Some(ca_pem) = &ca_pem {
             let path = directory.join(CA_FILE);
             let is_beside = |account: &AccountSpec| {
@@ -370,8 +377,7 @@ impl LockedDeployment {
             );
             write_private_file(&path, ca_pem)?;
         }
-        let ca_file = ca_pem.map(|_| CA_FILE.into());
-        Ok(ConnectionConfig { addresses, ca_file, connect_to_nodes: public_address.is_none() })
+        Ok(connection)
     }
 }
 

@@ -43,6 +43,12 @@ pub(crate) fn list_problems(
         let name = probes.get_name(*node);
         format!("The ledger of {name} has diverged from other nodes': follow the runbook MoefedLedgerDiverged.")
     }));
+    problems.extend(ledger.iterate_reused_invitations().map(|site| {
+        format!(
+            "The invitation code of {site} was used twice, so its token may be someone else's: run `moefed account \
+             invite {site} --replace`, and send the new code by another channel."
+        )
+    }));
     for (node, result) in probes.0.values() {
         match result {
             Ok(probe) if ledger.is_open() => problems.extend(describe_node(&node.name, probe, probes)),

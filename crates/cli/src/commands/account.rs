@@ -6,23 +6,24 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use moefed_client::{Admin, ClientError};
+use moefed_platform::process::get_unix_millis;
 use moefed_protocol::ErrorCode;
 use moefed_protocol::admin::{AccountState, AdminAction, Role};
+use moefed_protocol::invitation::find_invitation_expiry;
 use moefed_protocol::privacy::PrivacyMode;
 use moefed_provision::site_list::read_site_names;
 use moefed_provision::{Deployment, LockedDeployment};
 use serde_json::json;
 
+use super::invite::InviteCommand;
 use crate::admin_options::{AdminOptions, print_action};
 use crate::context::Context;
 use crate::describe::{format_table, format_variant};
 use crate::exit::{ExitStatus, create_error};
 
-/// Keeps a request well below the limit on request bodies.
-const ACCOUNTS_PER_REQUEST: usize = 5000;
-
 #[derive(clap::Subcommand)]
 pub enum AccountCommand {
+    Invite(InviteCommand),
     Add(AddCommand),
     /// List every account with its role and state
     #[command(after_help = "Example:\n  moefed account list --config admin.toml")]
@@ -83,6 +84,7 @@ pub struct AddCommand {
 impl AccountCommand {
     pub async fn run(self, context: &Context) -> Result<ExitStatus> {
         match self {
+            Self::Invite(command) => command.run(context).await,
             Self::Add(command) => command.run(context).await,
             Self::List(admin) => list_accounts(context, &admin).await,
             Self::Suspend(account) => account.set_state(context, AccountState::Suspended).await,
@@ -112,9 +114,7 @@ impl AddCommand {
         deployment.set_privacy_mode(&names, self.privacy_mode)?;
         let mut accounts = deployment.list_accounts();
         accounts.retain(|account| new_names.contains(&account.name));
-        for batch in accounts.chunks(ACCOUNTS_PER_REQUEST) {
-            deployment.add_accounts(&client, batch).await?;
-        }
+        deployment.add_accounts(&client, &accounts).await?;
         context.print_result(&json!({"added_accounts": new_names}), || {
             if new_names.is_empty() {
                 return "No new accounts: the cluster has every name already.".into();
@@ -183,13 +183,17 @@ fn get_api_code<T>(result: &Result<T>) -> Option<ErrorCode> {
 }
 
 async fn list_accounts(context: &Context, admin: &AdminOptions) -> Result<ExitStatus> {
-    let mut accounts = admin.connect(context)?.list_accounts().await?;
-    accounts.iter_mut().for_each(|account| account.token_hash = None);
-    context.print_result(&json!({"accounts": accounts}), || {
-        let rows = accounts
-            .iter()
-            .map(|account| [account.name.clone(), format_variant(account.role), format_variant(account.state)]);
-        format_table(["NAME", "ROLE", "STATE"], rows)
-    })?;
+    let accounts = admin.connect(context)?.list_accounts().await?;
+    let rows = Vec::from_iter(accounts.into_iter().map(|account| {
+        let state = match (account.state, account.token_hash.as_ref().and_then(find_invitation_expiry)) {
+            (AccountState::Active, Some(expires_at_ms)) if expires_at_ms > get_unix_millis() => "invited".into(),
+            (AccountState::Active, Some(_)) => "invitation_expired".into(),
+            (state, _) => format_variant(state),
+        };
+        [account.name, format_variant(account.role), state]
+    }));
+    let accounts =
+        Vec::from_iter(rows.iter().map(|[name, role, state]| json!({"name": name, "role": role, "state": state})));
+    context.print_result(&json!({"accounts": accounts}), || format_table(["NAME", "ROLE", "STATE"], rows.clone()))?;
     Ok(ExitStatus::Success)
 }

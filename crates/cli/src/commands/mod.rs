@@ -9,6 +9,7 @@ mod completions;
 mod confirm;
 mod demo;
 mod experts;
+mod invite;
 mod local_cluster;
 mod metrics;
 mod model;

@@ -2,6 +2,7 @@
 
 mod administration;
 mod automatic_reservations;
+mod enrolment;
 mod evaluations;
 mod eviction;
 mod feature_levels;

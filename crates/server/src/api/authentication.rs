@@ -27,7 +27,7 @@ use crate::node::NodeContext;
 /// Not a valid account name, so the ledger accepts no action under it.
 const BOOTSTRAP_NAME: &str = "(bootstrap)";
 /// The account whose share of memory all requests with tokens that this node does not know have together.
-const UNIDENTIFIED_NAME: &str = "(unidentified)";
+pub(super) const UNIDENTIFIED_NAME: &str = "(unidentified)";
 
 /// The roles that an endpoint admits.
 pub(crate) trait Access: Send {
@@ -163,7 +163,7 @@ impl<A: Access> FromRequestParts<NodeContext> for Caller<A> {
     type Rejection = HttpError;
 
     async fn from_request_parts(parts: &mut Parts, context: &NodeContext) -> Result<Self, HttpError> {
-        let token_hash = compute_token_hash(parts)?;
+        let token_hash = Hash::compute(parse_bearer_token(parts)?.as_bytes());
         check_incarnation(context, parts)?;
         let feature_level = FeatureLevel::negotiate_level(parse_integer_header(parts, FEATURE_LEVEL_HEADER)?);
         let has_failed_over = parts.headers.get(FAILOVER_COUNT_HEADER).map(|count| count != "0");
@@ -227,7 +227,7 @@ impl<A: Access> FromRequestParts<NodeContext> for Caller<A> {
 }
 
 /// Fails if this node's ledger may be from before a restore.
-fn check_incarnation(context: &NodeContext, parts: &Parts) -> Result<(), ApiError> {
+pub(super) fn check_incarnation(context: &NodeContext, parts: &Parts) -> Result<(), ApiError> {
     check_client_restore(context, parse_integer_header(parts, RESTORED_VERSION_HEADER)?)?;
     // That handler makes the check itself, because an operator must be able to add a configured node.
     if (&parts.method, parts.uri.path()) != (&http::Method::POST, "/v1/actions") {
@@ -236,10 +236,10 @@ fn check_incarnation(context: &NodeContext, parts: &Parts) -> Result<(), ApiErro
     Ok(())
 }
 
-fn compute_token_hash(parts: &Parts) -> Result<Hash, ApiError> {
+pub(super) fn parse_bearer_token(parts: &Parts) -> Result<&str, ApiError> {
     let credentials = parts.headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
     match credentials {
-        Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => Ok(Hash::compute(token.trim().as_bytes())),
+        Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => Ok(token.trim()),
         _ => Err(ApiError::new(ErrorCode::Unauthenticated, "the request lacks the header Authorization: Bearer TOKEN")),
     }
 }

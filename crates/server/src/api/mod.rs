@@ -8,6 +8,7 @@ mod authentication;
 mod backup;
 pub(crate) mod bootstrap_token;
 mod early_chunks;
+mod enrolment;
 mod error;
 mod evaluations;
 mod extractors;
@@ -76,6 +77,7 @@ fn collect_routes() -> OpenApiRouter<NodeContext> {
         .routes(routes!(backup::list_lost_records, backup::repair_record))
         .routes(routes!(backup::download_record, backup::import_record))
         .routes(routes!(restore::restore_cluster))
+        .routes(routes!(enrolment::enrol_site))
         .routes(routes!(records::list_accounts))
         .routes(routes!(records::list_revoked_tokens))
         .routes(routes!(records::list_receipts))

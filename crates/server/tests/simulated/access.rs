@@ -48,12 +48,14 @@ fn every_endpoint_admits_exactly_the_roles_that_its_description_names() {
                 "site" => &["site-0", "new"],
                 "operator" => &["operator"],
                 "auditor" => &["auditor"],
+                "invited site" => &[],
                 "operator or auditor" => &["operator", "auditor"],
                 _ => panic!("{pattern} has the unknown tag {tag:?}"),
             };
             for token in ["", "unknown", "site-0", "site-1", "site-2", "site-3", "new", "operator", "auditor"] {
                 let expected_denial = match token {
                     _ if admitted_tokens.contains(&token) => None,
+                    _ if tag == "invited site" => Some(ErrorCode::Unauthenticated),
                     "" | "unknown" | "site-2" | "site-3" => Some(ErrorCode::Unauthenticated),
                     _ => Some(ErrorCode::Forbidden),
                 };

@@ -1,6 +1,7 @@
 //! `moefed site`: the commands of a training site.
 
 mod check;
+mod enrol;
 mod log;
 mod progress;
 mod record_file;
@@ -24,6 +25,7 @@ use crate::exit::ExitStatus;
 
 #[derive(clap::Subcommand)]
 pub enum SiteCommand {
+    Enrol(enrol::EnrolCommand),
     Sync(sync::SyncCommand),
     Submit(submit::SubmitCommand),
     /// List this site's recent receipts; needs no network, except with --all
@@ -44,6 +46,7 @@ pub enum SiteCommand {
 impl SiteCommand {
     pub async fn run(self, context: &Context) -> Result<ExitStatus> {
         match self {
+            Self::Enrol(command) => command.run(context).await,
             Self::Sync(command) => command.run(context).await,
             Self::Submit(command) => command.run(context).await,
             Self::Receipts { site, all } => print_receipts(context, &site, all).await,
