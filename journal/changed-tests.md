@@ -226,3 +226,10 @@ The reader made these changes itself, and no other model has read them.
 | `seeded_noise.py`, `charges.rs`, `test_one_patient_moves_the_sums_...`, `test_releases_of_a_campaign_...`, `compute_errors` | They use `start_sum` and `take_edges`. The assertions are unchanged |
 
 The reader's own two changes in `promises` were then read by another model, which wrote neither. Both are accepted: the first follows the new rule, and the second keeps both paths of a restart tested.
+
+## Nested experts and invitations
+
+| Test | Change |
+|---|---|
+| `checkpoint`: `presets_number_experts_across_layers_in_numeric_order` | The default layout no longer refuses Mixtral's, Qwen's and OLMoE's names. It must now give the same tensors as their presets. The advice `--preset NAME` is checked with a wrong preset, and for Switch with none |
+| `server`: `every_endpoint_admits_exactly_the_roles_...` | The new tag `invited site` admits none of the nine tokens |
