@@ -3,7 +3,7 @@
 //! An earlier process of this node may have stored and reported a result. So any weights of a stripe that the round
 //! changes count as one until this process has merged that stripe, which needs no disk space.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use moefed_blobs::WritePriority;
@@ -17,8 +17,10 @@ const RELEASE_TIMEOUT: Duration = Duration::from_secs(6);
 #[derive(Default)]
 pub struct ClosingWeights {
     round: Version,
-    /// Each stripe that the round changes, with the hashes that this process has computed for it.
-    hashes: BTreeMap<StripeIndex, BTreeSet<Hash>>,
+    /// The stripes that the round changes, in order.
+    stripes: Vec<StripeIndex>,
+    /// The hashes that this process has computed for them.
+    hashes: BTreeSet<(StripeIndex, Hash)>,
     /// The disk space of the results that were not stored after the latest attempt.
     pub(crate) unstored_bytes: u64,
     /// When an attempt first left results unstored.
@@ -29,13 +31,18 @@ pub struct ClosingWeights {
 
 impl ClosingWeights {
     pub fn may_be_result(&self, round: Version, stripe: StripeIndex, hash: Hash) -> bool {
-        round != self.round
-            || self.hashes.get(&stripe).is_some_and(|hashes| hashes.is_empty() || hashes.contains(&hash))
+        let is_unmerged =
+            || self.stripes.binary_search(&stripe).is_ok() && self.iterate_results(stripe).next().is_none();
+        round != self.round || self.hashes.contains(&(stripe, hash)) || is_unmerged()
     }
 
     /// Returns whether this node has found `hash`, and no other, as the result of `round`.
     pub fn is_result(&self, round: Version, stripe: StripeIndex, hash: Hash) -> bool {
-        round == self.round && self.hashes.get(&stripe).is_some_and(|hashes| hashes.iter().eq([&hash]))
+        round == self.round && self.iterate_results(stripe).eq([hash])
+    }
+
+    fn iterate_results(&self, stripe: StripeIndex) -> impl Iterator<Item = Hash> {
+        self.hashes.range((stripe, Hash([0; 32]))..=(stripe, Hash([u8::MAX; 32]))).map(|(_, hash)| *hash)
     }
 
     pub fn get_unstored_bytes(&self, round: Version) -> u64 {
@@ -52,18 +59,16 @@ impl ClosingWeights {
 
     pub(crate) fn begin_round(&mut self, plan: &RoundPlan) {
         if self.round != plan.round {
-            *self = Self { round: plan.round, revision: self.revision + 1, ..Self::default() };
-            for stripe in crate::agreement::list_touched_stripes(plan) {
-                self.hashes.entry(stripe).or_default();
-            }
+            let stripes = crate::agreement::list_touched_stripes(plan);
+            *self = Self { round: plan.round, stripes, revision: self.revision + 1, ..Self::default() };
         }
     }
 
     pub(crate) fn record_hash(&mut self, stripe: StripeIndex, hash: Hash) {
-        self.revision += u64::from(self.hashes.entry(stripe).or_default().insert(hash));
+        self.revision += u64::from(self.hashes.insert((stripe, hash)));
     }
 
     pub(crate) fn iterate_hashes(&self) -> impl Iterator<Item = (StripeIndex, Hash)> {
-        self.hashes.iter().flat_map(|(stripe, hashes)| hashes.iter().map(|hash| (*stripe, *hash)))
+        self.hashes.iter().copied()
     }
 }

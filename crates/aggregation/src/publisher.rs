@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use moefed_blobs::{BlobId, Replica, Weights, WritePriority, get_record_bytes};
-use moefed_merge::{BaseGroup, ChunkSet, group_by_base, group_chunks};
+use moefed_merge::{BaseGroup, ChunkSet, PlanChunks, group_by_base, group_chunks};
 use moefed_platform::Lane;
 use moefed_platform::process::{get_core_count, run_sized_compute, spawn};
 use moefed_protocol::plan::RoundPlan;
@@ -37,6 +37,9 @@ const MAX_CONCURRENT_MERGES: usize = 16;
 #[derive(Serialize, Deserialize)]
 pub struct HashRequest {
     pub round: Version,
+    /// Limits the report to these stripes. A node of release 0.3.1 reports all.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stripes: Option<Vec<StripeIndex>>,
     /// Stripes whose replicas reported different hashes.
     pub stripes_to_rebuild: BTreeSet<StripeIndex>,
     /// The receiver must have applied this epoch. Under an older one it might be about to release the weights.
@@ -142,8 +145,8 @@ impl Publisher {
         }
         self.sums.begin_round(round, plan.policy);
         self.update_closing_weights(|weights| weights.begin_round(&plan));
-        let (mut targets, durable_hashes) = (group_chunks(&plan, node), self.list_durable_hashes(round));
-        targets.retain(|stripe, _| !durable_hashes.contains_key(stripe));
+        let (mut targets, durable_hashes) = (group_chunks(&plan, node), self.list_durable_hashes(round, None));
+        targets.retain(|(stripe, _)| !durable_hashes.contains_key(stripe));
         let is_down = |holder| self.replica.peers.is_down(holder);
         let is_leading = |stripe| is_in_leading_majority(plan.placement.get_stripe(stripe), node, is_down);
         let (leading_targets, other_targets) = targets.into_iter().partition(|(stripe, _)| is_leading(*stripe));
@@ -163,14 +166,14 @@ impl Publisher {
     async fn compute_targets(
         self: &Arc<Self>,
         plan: &Arc<RoundPlan>,
-        targets: BTreeMap<StripeIndex, ChunkSet>,
+        targets: Vec<(StripeIndex, Arc<ChunkSet>)>,
         priority: WritePriority,
     ) -> Vec<ApiError> {
         let unsynced_bytes = Arc::new(Semaphore::new(UNSYNCED_WEIGHTS_BYTES));
         let merge_slots = Arc::new(Semaphore::new((2 * get_core_count()).min(MAX_CONCURRENT_MERGES)));
         let mut tasks = Vec::new();
         for (stripe, target) in targets {
-            let size_bytes = plan.layout.get_stripe(stripe).get_f32_bytes() as u32;
+            let size_bytes = get_record_bytes(plan.layout.get_stripe(stripe).get_f32_bytes()) as u32;
             let memory = unsynced_bytes.clone().acquire_many_owned(size_bytes).await;
             let merge_slot = merge_slots.clone().acquire_owned().await;
             let (publisher, plan) = (self.clone(), plan.clone());
@@ -213,7 +216,7 @@ impl Publisher {
         plan: &RoundPlan,
         stripe: StripeIndex,
         mut sum: SharedSum,
-        target: ChunkSet,
+        target: Arc<ChunkSet>,
     ) -> Result<(Hash, Weights), ApiError> {
         let RoundPlan { round, policy, feature_level, ref layout, .. } = *plan;
         let load_weights =
@@ -225,7 +228,7 @@ impl Publisher {
         for (version, submissions) in submissions_by_base {
             bases.push(BaseGroup { weights: load_weights(version).await?.to_vec(), submissions });
         }
-        let (target, bases) = (Arc::new(target), Arc::new(bases));
+        let bases = Arc::new(bases);
         loop {
             // Its width has exceeded the memory budget.
             if sum.lock().round != round {
@@ -248,7 +251,10 @@ impl Publisher {
     /// Restores published weights that no replica holds, from the previous version and the round's chunks.
     pub async fn recompute_weights(&self, plan: &RoundPlan, blob: BlobId) -> Result<(), ApiError> {
         let create_error = || ApiError::unavailable(format!("cannot recompute {blob} from round {}", plan.round));
-        let target = group_chunks(plan, self.replica.peers.node_id).remove(&blob.stripe).ok_or_else(create_error)?;
+        let target = Arc::new(PlanChunks::new(plan).select_stripe(blob.stripe));
+        if target.is_empty() || !plan.placement.get_stripe(blob.stripe).is_held_by(self.replica.peers.node_id) {
+            return Err(create_error());
+        }
         match self.merge_stripe(plan, blob.stripe, RunningSum::create_temporary(plan, blob.stripe), target).await? {
             (hash, weights) if hash == blob.hash => {
                 self.replica.put_weights(blob, weights, WritePriority::Publication).await
@@ -272,13 +278,19 @@ impl Publisher {
         let mut results = self.results.subscribe();
         let is_attempted = |results: &Results| results.round == request.round && results.attempted > Attempted::Nothing;
         let _ = tokio::time::timeout(REPORT_TIMEOUT, results.wait_for(is_attempted)).await;
-        Ok(self.list_durable_hashes(request.round))
+        Ok(self.list_durable_hashes(request.round, request.stripes.as_deref()))
     }
 
-    fn list_durable_hashes(&self, round: Version) -> BTreeMap<StripeIndex, Hash> {
+    fn list_durable_hashes(&self, round: Version, stripes: Option<&[StripeIndex]>) -> BTreeMap<StripeIndex, Hash> {
         let results = self.results.borrow();
-        let hashes = results.hashes.iter().map(|(stripe, hash)| (*stripe, *hash)).filter(|_| results.round == round);
-        hashes.filter(|(stripe, hash)| self.replica.contains_blob(BlobId::for_weights(*stripe, *hash))).collect()
+        let mut hashes = match stripes {
+            _ if results.round != round => BTreeMap::new(),
+            Some(stripes) => stripes.iter().filter_map(|it| Some((*it, *results.hashes.get(it)?))).collect(),
+            None => results.hashes.clone(),
+        };
+        drop(results);
+        hashes.retain(|stripe, hash| self.replica.contains_blob(BlobId::for_weights(*stripe, *hash)));
+        hashes
     }
 
     /// Raises an alarm for each stripe whose published hash differs from the one that this node computed.

@@ -24,12 +24,11 @@ pub struct Reconciler {
 impl Reconciler {
     /// Adds the chunks of `request` that are in the open round and stored here, and subtracts those that are released.
     pub async fn catch_up_sums(&self, plan: &RoundPlan, mut request: CatchUpRequest) {
-        for (submission, manifest) in plan.submissions.iter().filter(|_| request.includes_plan) {
-            let stripes = manifest.iterate_stripes();
-            request
-                .chunks
-                .extend(stripes.filter(|stripe| self.is_held(plan, *stripe)).map(|stripe| (*submission, stripe)));
-        }
+        let submissions = plan.submissions.iter().take(if request.includes_plan { usize::MAX } else { 0 });
+        let planned_chunks = submissions.flat_map(|(id, manifest)| manifest.iterate_stripes().map(|it| (*id, it)));
+        let planned_chunks = planned_chunks.filter(|(_, stripe)| self.is_held(plan, *stripe));
+        let is_planned = |(id, stripe): &ChunkKey| plan.submissions.contains_key(id) && self.is_held(plan, *stripe);
+        request.chunks.retain(|key| !(request.includes_plan && is_planned(key)));
         let chunks = &PlanChunks::new(plan);
         let catch_up = |key| async move {
             tokio::task::consume_budget().await;
@@ -39,14 +38,17 @@ impl Reconciler {
             }
         };
         let concurrency = get_core_count().max(CONCURRENT_CHUNKS_PER_STRIPE);
-        stream::iter(request.chunks).for_each_concurrent(concurrency, catch_up).await;
+        // Boxed, because the compiler cannot prove a future with these closures to be `Send`.
+        let keys: Box<dyn Iterator<Item = ChunkKey> + Send> =
+            Box::new(request.chunks.into_iter().chain(planned_chunks));
+        stream::iter(keys).for_each_concurrent(concurrency, catch_up).await;
     }
 
     fn is_held(&self, plan: &RoundPlan, stripe: StripeIndex) -> bool {
         plan.placement.get_stripe(stripe).is_held_by(self.replica.peers.node_id)
     }
 
-    async fn catch_up_chunk(&self, plan: &RoundPlan, chunks: &PlanChunks<'_>, key: ChunkKey) -> Result<(), ApiError> {
+    async fn catch_up_chunk(&self, plan: &RoundPlan, chunks: &PlanChunks, key: ChunkKey) -> Result<(), ApiError> {
         let (submission, stripe) = key;
         let find_change = || match chunks.find_chunk(submission, stripe).filter(|_| self.is_held(plan, stripe)) {
             Some(chunk) if !self.replica.contains_blob(get_blob(&chunk)) => None,
@@ -58,7 +60,7 @@ impl Reconciler {
             }
             None => {
                 let sum = self.sums.find_sum(stripe)?;
-                let chunk = sum.lock().aggregator.get_chunks().find_chunk(&submission)?.clone();
+                let chunk = sum.lock().aggregator.get_chunks().find_contributor(&submission)?.get_chunk(stripe);
                 Some((sum, SumChange::Subtract, chunk))
             }
         };
@@ -74,6 +76,9 @@ impl Reconciler {
         target: &ChunkSet,
     ) -> Result<(), ApiError> {
         let changes = sum.lock().aggregator.plan_changes(target);
+        if changes.is_empty() {
+            return Ok(());
+        }
         let apply_change = |(change, chunk)| self.apply_change(plan, sum, change, chunk);
         stream::iter(changes).map(Ok).try_for_each_concurrent(CONCURRENT_CHUNKS_PER_STRIPE, apply_change).await
     }

@@ -7,16 +7,11 @@ use std::sync::Arc;
 
 use moefed_protocol::{ApiError, MergePolicy, ModelLayout, StripeIndex};
 
-use crate::chunk::{Chunk, ChunkSet};
+use crate::chunk::{Chunk, ChunkSet, Contributor};
 use crate::deltas::Deltas;
 use crate::policy::BaseGroup;
 use crate::stripe_sum::{StripeSum, SumChange};
 use crate::validation::{ChunkMagnitude, DeltaLimits, validate_chunk};
-
-/// Returns whether `chunks` has `chunk` with the same counts.
-fn contains_chunk(chunks: &ChunkSet, chunk: &Chunk) -> bool {
-    chunks.find_chunk(&chunk.submission).is_some_and(|member| member.other_token_count == chunk.other_token_count)
-}
 
 pub struct Aggregator {
     layout: Arc<ModelLayout>,
@@ -67,7 +62,7 @@ impl Aggregator {
         deltas: Deltas,
         limits: DeltaLimits,
     ) -> Result<ChunkMagnitude, ApiError> {
-        match (change, self.chunks.find_chunk(&chunk.submission).cloned()) {
+        match (change, self.chunks.find_contributor(&chunk.submission).cloned()) {
             (SumChange::Add, None) => self.update_sum(change, chunk, deltas, limits),
             (SumChange::Subtract, Some(added_chunk)) => self.update_sum(change, &added_chunk, deltas, limits),
             (SumChange::Add, Some(added_chunk)) if !self.contains_chunk(chunk) => {
@@ -81,7 +76,7 @@ impl Aggregator {
     fn update_sum(
         &mut self,
         change: SumChange,
-        chunk: &Chunk,
+        chunk: &Contributor,
         deltas: Deltas,
         limits: DeltaLimits,
     ) -> Result<ChunkMagnitude, ApiError> {
@@ -90,7 +85,7 @@ impl Aggregator {
         let result = sum.apply_change(change, &weights, deltas, limits);
         let magnitude = result.map_err(|error| error.into_api_error(&self.layout, self.stripe))?;
         match change {
-            SumChange::Add => self.chunks.insert_chunk(chunk.clone()),
+            SumChange::Add => self.chunks.insert_contributor(chunk.clone()),
             SumChange::Subtract => self.chunks.remove_chunks(|submission| *submission == chunk.submission),
         }
         Ok(magnitude)
@@ -106,28 +101,30 @@ impl Aggregator {
     }
 
     /// Returns whether the sum contains `chunk` with the same counts.
-    pub fn contains_chunk(&self, chunk: &Chunk) -> bool {
-        contains_chunk(&self.chunks, chunk)
+    pub fn contains_chunk(&self, chunk: &Contributor) -> bool {
+        self.chunks.contains_contributor(chunk)
     }
 
     /// Returns the changes after which the sum contains `target`, starting from zero if that takes fewer.
     pub fn plan_changes(&mut self, target: &ChunkSet) -> Vec<(SumChange, Chunk)> {
+        if self.chunks == *target {
+            return Vec::new();
+        }
         let surplus_chunks = self.chunks.iter().filter(|chunk| !target.contains_submission(&chunk.submission));
-        let mut changes: Vec<_> = surplus_chunks.map(|chunk| (SumChange::Subtract, chunk.clone())).collect();
+        let mut changes: Vec<_> =
+            surplus_chunks.map(|chunk| (SumChange::Subtract, chunk.get_chunk(self.stripe))).collect();
         if 2 * changes.len() >= self.chunks.len() {
             changes.clear();
             self.clear_chunks();
         }
-        let missing_chunks = target.iter().filter(|chunk| !contains_chunk(&self.chunks, chunk));
-        changes.extend(missing_chunks.map(|chunk| (SumChange::Add, chunk.clone())));
+        let missing_chunks = target.iter().filter(|chunk| !self.contains_chunk(chunk));
+        changes.extend(missing_chunks.map(|chunk| (SumChange::Add, chunk.get_chunk(self.stripe))));
         changes
     }
 
     /// Returns the stripe's next weights, or `None` unless the sum contains exactly `target`, which is not empty.
     pub fn compute_weights(&self, target: &ChunkSet, previous: &[f32], bases: &[BaseGroup]) -> Option<Vec<f32>> {
-        let is_exact =
-            self.chunks.len() == target.len() && target.iter().all(|chunk| contains_chunk(&self.chunks, chunk));
-        let sum = self.sum.as_ref().filter(|_| is_exact)?;
+        let sum = self.sum.as_ref().filter(|_| self.chunks == *target)?;
         let mut weights = sum.compute_weights(previous);
         sum.write_statistics(&mut weights, bases);
         Some(weights)

@@ -1,6 +1,5 @@
 //! A submission's chunk for one stripe, and the chunks that a round's plan assigns to each stripe.
 
-use std::collections::BTreeMap;
 use std::ops::Deref;
 use std::sync::Arc;
 
@@ -11,26 +10,46 @@ use moefed_protocol::{
 
 use crate::policy::{SubmissionWeights, apply_token_cap, count_other_tokens};
 
+/// A submission with what determines its weights.
 #[derive(Clone)]
-pub struct Chunk {
+pub struct Contributor {
     pub submission: SubmissionId,
     pub manifest: Arc<ManifestSummary>,
-    /// See [`count_other_tokens`]. It is 0 unless the chunk comes from a round's plan.
+    /// See [`count_other_tokens`]. It is 0 unless the contributor comes from a round's plan.
     pub(crate) other_token_count: u64,
+}
+
+impl PartialEq for Contributor {
+    fn eq(&self, other: &Self) -> bool {
+        self.submission == other.submission && self.other_token_count == other.other_token_count
+    }
+}
+
+#[derive(Clone)]
+pub struct Chunk {
+    pub contributor: Contributor,
     pub stripe: StripeIndex,
 }
 
-/// Chunks for one stripe, at most one of each submission. A node has a round's chunks in such sets twice at the close, and
-/// a sorted vector takes half the memory of a tree.
-#[derive(Default)]
-pub struct ChunkSet(Vec<Chunk>);
+impl Deref for Chunk {
+    type Target = Contributor;
+
+    fn deref(&self) -> &Contributor {
+        &self.contributor
+    }
+}
+
+/// The contributors of one stripe's chunks, in the order of their submissions' ids. In a round's plan, all stripes of a
+/// group have the same set.
+#[derive(Default, PartialEq)]
+pub struct ChunkSet(Vec<Contributor>);
 
 impl ChunkSet {
     fn search_submission(&self, submission: &SubmissionId) -> Result<usize, usize> {
-        self.0.binary_search_by(|chunk| chunk.submission.cmp(submission))
+        self.0.binary_search_by(|contributor| contributor.submission.cmp(submission))
     }
 
-    pub fn find_chunk(&self, submission: &SubmissionId) -> Option<&Chunk> {
+    pub fn find_contributor(&self, submission: &SubmissionId) -> Option<&Contributor> {
         self.search_submission(submission).ok().map(|index| &self.0[index])
     }
 
@@ -38,28 +57,33 @@ impl ChunkSet {
         self.search_submission(submission).is_ok()
     }
 
-    /// Replaces the chunk of the same submission.
-    pub(crate) fn insert_chunk(&mut self, chunk: Chunk) {
-        match self.search_submission(&chunk.submission) {
-            Ok(index) => self.0[index] = chunk,
+    /// Returns whether the set has the submission of `contributor` with the same counts.
+    pub fn contains_contributor(&self, contributor: &Contributor) -> bool {
+        self.find_contributor(&contributor.submission) == Some(contributor)
+    }
+
+    /// Replaces the contributor of the same submission.
+    pub(crate) fn insert_contributor(&mut self, contributor: Contributor) {
+        match self.search_submission(&contributor.submission) {
+            Ok(index) => self.0[index] = contributor,
             Err(index) => {
                 if self.0.len() == self.0.capacity() {
                     self.0.reserve_exact(self.0.len() / 4 + 1);
                 }
-                self.0.insert(index, chunk);
+                self.0.insert(index, contributor);
             }
         }
     }
 
     pub(crate) fn remove_chunks(&mut self, is_removed: impl Fn(&SubmissionId) -> bool) {
-        self.0.retain(|chunk| !is_removed(&chunk.submission));
+        self.0.retain(|contributor| !is_removed(&contributor.submission));
     }
 }
 
 impl Deref for ChunkSet {
-    type Target = [Chunk];
+    type Target = [Contributor];
 
-    fn deref(&self) -> &[Chunk] {
+    fn deref(&self) -> &[Contributor] {
         &self.0
     }
 }
@@ -67,7 +91,7 @@ impl Deref for ChunkSet {
 impl FromIterator<Chunk> for ChunkSet {
     fn from_iter<I: IntoIterator<Item = Chunk>>(chunks: I) -> Self {
         let mut set = Self::default();
-        chunks.into_iter().for_each(|chunk| set.insert_chunk(chunk));
+        chunks.into_iter().for_each(|chunk| set.insert_contributor(chunk.contributor));
         set
     }
 }
@@ -79,13 +103,20 @@ impl Chunk {
         stripe: StripeIndex,
     ) -> Result<Self, ApiError> {
         match manifest.find_chunk(stripe) {
-            Some(_) => Ok(Self { submission, manifest, other_token_count: 0, stripe }),
+            Some(_) => Ok(Self { contributor: Contributor { submission, manifest, other_token_count: 0 }, stripe }),
             None => Err(ApiError::invalid_input(format!("submission {submission} has no chunk for stripe {stripe}"))),
         }
     }
 
     pub fn get_summary(&self) -> ChunkSummary {
         self.manifest.find_chunk(self.stripe).expect("the manifest has this chunk")
+    }
+}
+
+impl Contributor {
+    /// `stripe` belongs to the gate or to one of the submission's experts.
+    pub fn get_chunk(&self, stripe: StripeIndex) -> Chunk {
+        Chunk { contributor: self.clone(), stripe }
     }
 
     pub fn get_weights(&self, policy: &MergePolicy) -> SubmissionWeights {
@@ -106,32 +137,48 @@ impl Chunk {
     }
 }
 
-/// Finds single chunks of a round's plan.
-pub struct PlanChunks<'a>(BTreeMap<SubmissionId, (&'a Arc<ManifestSummary>, u64)>);
+/// Finds the chunks of a round's plan.
+pub struct PlanChunks(ChunkSet);
 
-impl<'a> PlanChunks<'a> {
-    pub fn new(plan: &'a RoundPlan) -> Self {
+impl PlanChunks {
+    pub fn new(plan: &RoundPlan) -> Self {
         let counts = plan.submissions.values().map(|manifest| (manifest.site.as_str(), &manifest.tokens));
         let other_token_counts = count_other_tokens(counts, &plan.policy, plan.feature_level);
-        Self(plan.submissions.keys().copied().zip(plan.submissions.values().zip(other_token_counts)).collect())
+        let contributors =
+            plan.submissions.iter().zip(other_token_counts).map(|((id, manifest), other_token_count)| Contributor {
+                submission: *id,
+                manifest: manifest.clone(),
+                other_token_count,
+            });
+        Self(ChunkSet(contributors.collect()))
     }
 
     pub fn find_chunk(&self, submission: SubmissionId, stripe: StripeIndex) -> Option<Chunk> {
-        let &(manifest, other_token_count) = self.0.get(&submission)?;
-        Some(Chunk { other_token_count, ..Chunk::find(submission, manifest.clone(), stripe).ok()? })
+        let contributor = self.0.find_contributor(&submission)?;
+        contributor.manifest.find_chunk(stripe).map(|_| contributor.get_chunk(stripe))
+    }
+
+    pub fn select_stripe(&self, stripe: StripeIndex) -> ChunkSet {
+        self.0.iter().filter_map(|contributor| self.find_chunk(contributor.submission, stripe)).collect()
     }
 }
 
-/// Returns the chunks of `plan` for each stripe that `node` holds and that a submission touches.
-pub fn group_chunks(plan: &RoundPlan, node: NodeId) -> BTreeMap<StripeIndex, ChunkSet> {
-    let mut chunks = BTreeMap::<_, ChunkSet>::new();
-    for (submission, (manifest, other_token_count)) in PlanChunks::new(plan).0 {
-        for stripe in manifest.iterate_stripes() {
-            if plan.placement.get_stripe(stripe).is_held_by(node) {
-                let chunk = Chunk { submission, manifest: manifest.clone(), other_token_count, stripe };
-                chunks.entry(stripe).or_default().insert_chunk(chunk);
-            }
+/// Returns the chunks of `plan` for each stripe that `node` holds and that a submission touches, in stripe order. It takes
+/// time in the counts and the stripes, not in the chunks.
+pub fn group_chunks(plan: &RoundPlan, node: NodeId) -> Vec<(StripeIndex, Arc<ChunkSet>)> {
+    let PlanChunks(gate_set) = PlanChunks::new(plan);
+    let mut expert_members = vec![Vec::new(); plan.layout.get_expert_count() as usize];
+    for contributor in gate_set.iter() {
+        for expert in contributor.manifest.tokens.iterate_experts() {
+            expert_members[expert.0 as usize].push(contributor.clone());
         }
     }
-    chunks
+    let expert_sets = plan.layout.iterate_experts().map(Group::Expert).zip(expert_members.into_iter().map(ChunkSet));
+    let sets = std::iter::once((Group::Gate, gate_set)).chain(expert_sets).filter(|(_, set)| !set.is_empty());
+    let list_targets = |(group, set)| {
+        let (stripes, set) = (plan.layout.iterate_group_stripes(group), Arc::new(set));
+        let held_stripes = stripes.filter(move |stripe| plan.placement.get_stripe(*stripe).is_held_by(node));
+        held_stripes.map(move |stripe| (stripe, Arc::clone(&set)))
+    };
+    sets.flat_map(list_targets).collect()
 }

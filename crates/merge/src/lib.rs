@@ -25,7 +25,7 @@ mod validation;
 
 pub use aggregator::Aggregator;
 pub use audit_sum::AuditSum;
-pub use chunk::{Chunk, ChunkSet, PlanChunks, group_chunks};
+pub use chunk::{Chunk, ChunkSet, Contributor, PlanChunks, group_chunks};
 pub use deltas::{DeltaError, Deltas};
 pub use kernels::sum_squares;
 pub use policy::{

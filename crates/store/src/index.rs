@@ -7,7 +7,7 @@ use moefed_platform::File;
 use moefed_protocol::{Hash, StripeIndex, SubmissionId};
 
 use crate::key::{BlobClass, BlobKey};
-use crate::locations::{Location, Locations, SharedKey};
+use crate::locations::{KeyPrefix, Location, Locations};
 use crate::segment::{RecordHeader, SegmentId, get_record_bytes};
 
 /// While space is low, a segment is compacted if at least one in this many of its bytes is dead.
@@ -28,8 +28,8 @@ struct SegmentUsage {
     live_record_bytes: u64,
     /// The records that have left the index. Footers are neither live nor dead.
     dead_record_bytes: u64,
-    /// The keys of the live records, by offset.
-    live_keys: BTreeMap<u64, SharedKey>,
+    /// The records that are or were live, in the order of their offsets.
+    records: Vec<(u64, KeyPrefix)>,
     /// The records of damaged blobs. They count as dead, but their segment must stay.
     damaged_count: usize,
     is_being_written: bool,
@@ -179,12 +179,16 @@ impl Index {
     pub fn insert_blob(&mut self, key: BlobKey, location: Location) {
         let record_bytes = get_record_bytes(location.extent.payload_bytes) as u64;
         self.remove_blob(&key);
-        let shared_key = self.locations.insert_location(key, location);
+        self.locations.insert_location(key, location);
         self.revision += 1;
         self.live_bytes += location.extent.payload_bytes as u64;
         let usage = self.get_usage(location.segment);
         usage.live_record_bytes += record_bytes;
-        usage.live_keys.insert(location.extent.offset, shared_key);
+        let record = (location.extent.offset, KeyPrefix::from(&key));
+        match usage.records.binary_search_by_key(&record.0, |(offset, _)| *offset) {
+            Ok(index) => usage.records[index] = record,
+            Err(index) => usage.records.insert(index, record),
+        }
     }
 
     /// Accounts for a compaction's copy of a blob that was removed during the write.
@@ -205,7 +209,6 @@ impl Index {
             let usage = self.get_usage(segment);
             usage.live_record_bytes -= record_bytes;
             usage.dead_record_bytes += record_bytes;
-            usage.live_keys.remove(&extent.offset);
         }
     }
 
@@ -231,14 +234,19 @@ impl Index {
     }
 
     pub fn return_open_segment(&mut self, segment: OpenSegment) {
-        self.record_segment(segment.id, segment.file_bytes);
+        self.end_write(segment.id, segment.file_bytes);
         if !self.get_usage(segment.id).is_closed {
             self.idle_segments.push(segment);
         }
     }
 
-    /// Records the length of a segment that no writer owns any more.
+    /// Records the length of a segment that takes no further batch.
     pub fn record_segment(&mut self, id: SegmentId, file_bytes: u64) {
+        self.end_write(id, file_bytes);
+        self.get_usage(id).records.shrink_to_fit();
+    }
+
+    fn end_write(&mut self, id: SegmentId, file_bytes: u64) {
         self.next_sequence_number = self.next_sequence_number.max(id.sequence_number + 1);
         let usage = self.get_usage(id);
         usage.file_bytes = file_bytes;
@@ -250,7 +258,7 @@ impl Index {
         self.segments.get(&id).is_some_and(|usage| {
             usage.file_bytes > file_bytes
                 && usage.damaged_count == 0
-                && usage.live_keys.range(file_bytes..).next().is_none()
+                && self.iterate_live_records(id, file_bytes).next().is_none()
         })
     }
 
@@ -259,7 +267,9 @@ impl Index {
     }
 
     pub fn record_truncation(&mut self, id: SegmentId, file_bytes: u64) {
+        let live_end = self.iterate_live_records(id, file_bytes).last().map_or(file_bytes, |(_, it)| it.offset + 1);
         let usage = self.get_usage(id);
+        usage.records.truncate(usage.records.partition_point(|(offset, _)| *offset < live_end));
         (usage.file_bytes, usage.dead_record_bytes) = (file_bytes, file_bytes.saturating_sub(usage.live_record_bytes));
     }
 
@@ -302,10 +312,13 @@ impl Index {
 
     /// Returns the live records of a segment in the order of their offsets.
     pub fn list_live_records(&self, id: SegmentId) -> Vec<RecordHeader> {
-        let keys = self.segments.get(&id).into_iter().flat_map(|usage| usage.live_keys.values());
-        keys.map(BlobKey::from)
-            .map(|key| (key, self.get_location(&key).expect("a live key has a location").extent))
-            .collect()
+        self.iterate_live_records(id, 0).collect()
+    }
+
+    fn iterate_live_records(&self, id: SegmentId, min_offset: u64) -> impl Iterator<Item = RecordHeader> {
+        let records = self.segments.get(&id).map_or(&[][..], |usage| &usage.records);
+        let records = &records[records.partition_point(|(offset, _)| *offset < min_offset)..];
+        records.iter().filter_map(move |(offset, prefix)| self.locations.find_key_at(*prefix, id, *offset))
     }
 
     fn get_usage(&mut self, id: SegmentId) -> &mut SegmentUsage {

@@ -34,6 +34,11 @@ impl BlobKey {
     /// Follows the keys of all chunks.
     pub const MIN_WEIGHTS: Self = Self::Weights { stripe: StripeIndex(0), hash: Hash([0; 32]) };
 
+    pub fn get_stripe(&self) -> StripeIndex {
+        let (Self::Chunk { stripe, .. } | Self::Weights { stripe, .. } | Self::Download { stripe, .. }) = self;
+        *stripe
+    }
+
     pub(crate) fn get_class(&self) -> BlobClass {
         match self {
             Self::Chunk { .. } => BlobClass::Chunk,

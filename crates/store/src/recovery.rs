@@ -55,10 +55,10 @@ pub(crate) fn recover_index(file_system: &dyn FileSystem, directory: &Path) -> R
             }
             result => result?,
         };
-        index.record_segment(segment, file_bytes);
         for (key, extent) in headers {
             index.insert_blob(key, Location { segment, extent });
         }
+        index.record_segment(segment, file_bytes);
     }
     require_sync_success(file_system.sync_directory(directory), directory);
     Ok(index)
