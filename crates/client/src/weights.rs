@@ -7,6 +7,8 @@ use std::time::Duration;
 use bytes::{Buf, Bytes};
 use moefed_platform::process::run_compute;
 use moefed_protocol::api::{Precision, VersionManifest, WeightsFormat};
+use moefed_protocol::round::compute_version_hash;
+use moefed_protocol::version_query::{HeldHashes, format_expert_bitmap};
 use moefed_protocol::weights_batch::{FurtherStripe, split_stripes};
 use moefed_protocol::{ExpertIndex, Group, Hash, ModelLayout, StripeIndex, Version};
 use tokio::time::sleep;
@@ -14,8 +16,10 @@ use tokio::time::sleep;
 use crate::connection::{Connection, Request, build_path};
 use crate::{ClientError, Event, Result};
 
-/// A longer selection is not put in the query, where it could exceed a proxy's limit on the request line.
-const MAX_QUERY_EXPERT_COUNT: usize = 512;
+/// A longer selection is sent as a bitmap, which nodes of release 0.3.1 ignore.
+const MAX_LISTED_EXPERT_COUNT: usize = 512;
+/// A longer bitmap is not put in the query, where it could exceed a proxy's limit on the request line.
+const MAX_BITMAP_LENGTH: usize = 4096;
 /// A hold takes effect only once its version is superseded, so this must be shorter than the retention.
 const HOLD_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -35,19 +39,51 @@ pub fn list_model_stripes(layout: &ModelLayout, experts: Option<&BTreeSet<Expert
     list_groups(layout, experts).into_iter().flat_map(|group| layout.iterate_group_stripes(group)).collect()
 }
 
-/// Fetches the manifest of `version`, or of the latest version with a long poll for `minimum`.
+/// The hashes of [`list_model_stripes`] in one version, against which a node can encode a manifest.
+pub(crate) struct HeldManifest {
+    pub layout: Arc<ModelLayout>,
+    pub version: Version,
+    pub hashes: Vec<Hash>,
+}
+
+/// Returns `None` if the request must select all experts.
+fn format_selection(experts: &BTreeSet<ExpertIndex>) -> Option<String> {
+    if experts.len() <= MAX_LISTED_EXPERT_COUNT {
+        return Some(format!("experts={}", experts.iter().map(ToString::to_string).collect::<Vec<_>>().join(",")));
+    }
+    let bitmap = format_expert_bitmap(experts);
+    (bitmap.len() <= MAX_BITMAP_LENGTH).then(|| format!("expert_bitmap={bitmap}"))
+}
+
+/// Fetches the manifest of `version`, or of the latest version with a long poll for `minimum`. `held` is for `experts`.
 pub(crate) async fn fetch_manifest(
     connection: &Arc<Connection>,
     version: Option<Version>,
     minimum: Option<Version>,
     experts: Option<&BTreeSet<ExpertIndex>>,
+    held: Option<&HeldManifest>,
 ) -> Result<VersionManifest> {
-    let query = experts
-        .filter(|experts| experts.len() <= MAX_QUERY_EXPERT_COUNT)
-        .map(|experts| format!("experts={}", experts.iter().map(ToString::to_string).collect::<Vec<_>>().join(",")));
+    let held_hashes = held.map(|it| HeldHashes { version: it.version, checksum: compute_version_hash(&it.hashes) });
+    let parameters = [
+        experts.and_then(format_selection),
+        held_hashes.map(|it| format!("since={it}")),
+        Some("message_pack=true".into()),
+    ];
+    let query = Vec::from_iter(parameters.into_iter().flatten()).join("&");
     let path = format!("/v1/versions/{}", version.map_or("latest".into(), |version| version.to_string()));
-    let manifest: VersionManifest = connection.request_json(connection.build_long_poll(&path, query, minimum)).await?;
+    let request = connection.build_long_poll(&path, Some(query), minimum);
+    let mut manifest: VersionManifest = connection.request_json(request).await?;
     connection.observe_round(&manifest.round);
+    if let Some(HeldManifest { layout, hashes, .. }) = held.filter(|_| manifest.is_difference) {
+        let mut remaining_hashes = &hashes[..];
+        for group in list_groups(layout, experts) {
+            let held_hashes = remaining_hashes.split_off(..layout.get_group_range(group).len());
+            let group_hashes = manifest.get_hashes_mut(group);
+            if group_hashes.is_empty() {
+                group_hashes.extend(held_hashes.expect("the held manifest has these groups"));
+            }
+        }
+    }
     Ok(manifest)
 }
 

@@ -24,7 +24,7 @@ use utoipa::ToSchema;
 use crate::instructions::{RoutingInstructions, TrainingConfig};
 use crate::schedule::UploadSchedule;
 use crate::timeline::{Ancestry, UnconfirmedRestore};
-use crate::{ExpertIndex, FeatureLevel, Hash, NodeId, Receipt, Settings, StripeIndex, Version};
+use crate::{ExpertIndex, FeatureLevel, Group, Hash, NodeId, Receipt, Settings, StripeIndex, Version};
 
 /// Request header: the node applies the ledger up to this index before it handles the request.
 /// Response header: the index that the node had applied. A client sends the highest that it has seen.
@@ -177,10 +177,23 @@ impl RoundInfo {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct VersionManifest {
     pub version: Version,
+    /// The groups without hashes have those that the request's `since` names.
+    #[serde(default, skip_serializing_if = "crate::is_default")]
+    pub is_difference: bool,
     pub gate: Vec<Hash>,
     pub frozen: Vec<Hash>,
     pub experts: BTreeMap<ExpertIndex, Vec<Hash>>,
     pub round: RoundInfo,
+}
+
+impl VersionManifest {
+    pub fn get_hashes_mut(&mut self, group: Group) -> &mut Vec<Hash> {
+        match group {
+            Group::Gate => &mut self.gate,
+            Group::Expert(expert) => self.experts.entry(expert).or_default(),
+            Group::Frozen => &mut self.frozen,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]

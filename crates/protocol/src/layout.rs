@@ -131,6 +131,8 @@ impl Stripe {
 pub struct ModelLayout {
     spec: LayoutSpec,
     stripes: Vec<Stripe>,
+    /// The first stripe of the gate, of each expert and of the frozen tensors, and then the stripe count.
+    group_starts: Vec<u32>,
 }
 
 impl Serialize for ModelLayout {
@@ -157,7 +159,12 @@ impl TryFrom<LayoutSpec> for ModelLayout {
         for (group, spans) in collect_spans(&spec).map_err(LayoutError)? {
             append_stripes(&mut stripes, group, spans, &spec.striping).map_err(LayoutError)?;
         }
-        let layout = Self { spec, stripes };
+        stripes.shrink_to_fit();
+        let experts = (0..spec.expert_count).map(|index| Group::Expert(ExpertIndex(index)));
+        let groups = [Group::Gate].into_iter().chain(experts).chain([Group::Frozen]);
+        let starts = groups.map(|group| stripes.partition_point(|stripe| stripe.group < group)).chain([stripes.len()]);
+        let group_starts = starts.map(|start| start as u32).collect();
+        let layout = Self { spec, stripes, group_starts };
         let mut groups = std::iter::once(Group::Gate).chain(layout.iterate_experts().map(Group::Expert));
         match groups.find(|group| layout.iterate_group_stripes(*group).len() == 0) {
             Some(group) => Err(LayoutError(format!("{group} has no parameters"))),
@@ -333,9 +340,19 @@ impl ModelLayout {
 
     /// Yields nothing for an unknown expert.
     pub fn iterate_group_stripes(&self, group: Group) -> impl ExactSizeIterator<Item = StripeIndex> + Clone + use<> {
-        let start = self.stripes.partition_point(|stripe| stripe.group < group);
-        let end = self.stripes.partition_point(|stripe| stripe.group <= group);
+        let Range { start, end } = self.get_group_range(group);
         (start as u32..end as u32).map(StripeIndex)
+    }
+
+    /// Returns the indexes of the stripes of `group`, which are none for an expert that the model lacks.
+    pub fn get_group_range(&self, group: Group) -> Range<usize> {
+        let index = match group {
+            Group::Gate => 0,
+            Group::Expert(expert) if expert.0 < self.spec.expert_count => expert.0 as usize + 1,
+            Group::Expert(_) => return 0..0,
+            Group::Frozen => self.spec.expert_count as usize + 1,
+        };
+        self.group_starts[index] as usize..self.group_starts[index + 1] as usize
     }
 
     /// Returns the stripes of the gate and of `experts`: what a submission for those experts uploads.

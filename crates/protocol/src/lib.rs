@@ -37,6 +37,7 @@ pub mod submission;
 pub mod tensor;
 mod tensor_set;
 pub mod timeline;
+pub mod version_query;
 pub mod weights_batch;
 
 pub use error::{ApiError, ErrorCode, quote_excerpt};

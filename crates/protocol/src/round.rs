@@ -78,8 +78,9 @@ pub struct RoundRecord {
 
 pub fn compute_version_hash(stripe_hashes: &[Hash]) -> Hash {
     let mut hasher = blake3::Hasher::new();
-    for hash in stripe_hashes {
-        hasher.update(&hash.0);
+    // BLAKE3 hashes a long input several times faster than the same bytes in pieces of 32.
+    for hashes in stripe_hashes.chunks(2048) {
+        hasher.update(Vec::from_iter(hashes.iter().map(|hash| hash.0)).as_flattened());
     }
     hasher.finalize().into()
 }

@@ -60,6 +60,9 @@ pub struct NodeStatus {
     pub is_voter: bool,
     pub is_draining: bool,
     pub stripe_count: usize,
+    /// The stripes whose leader it is. A node of release 0.3.1 reports 0.
+    #[serde(default)]
+    pub led_stripe_count: usize,
     /// Absent if the node did not answer.
     pub capacity: Option<Capacity>,
     /// The highest feature level that the node supports.

@@ -6,10 +6,12 @@ use std::time::Duration;
 
 use moefed_ledger::archive::format_round_key;
 use moefed_ledger::{Ledger, SMALL_SITE_FACTOR};
+use moefed_platform::process::run_compute;
 use moefed_protocol::round::RoundRecord;
 use moefed_protocol::routers::list_routers;
 use moefed_protocol::{ExpertIndex, ModelLayout};
 use parking_lot::Mutex;
+use tokio::time::timeout;
 
 use crate::problems::format_list;
 use crate::replicated_ledger::ReplicatedLedger;
@@ -24,65 +26,104 @@ const MIN_DEPENDENT_SHARE: f64 = 0.2;
 const INCIDENTAL_USE_FACTOR: f64 = 10.0;
 const MAX_INCIDENTAL_USE: f64 = 0.25;
 
+type OutweighedSites = BTreeMap<String, BTreeSet<ExpertIndex>>;
+
+/// The records, with what follows from them alone. That takes time in sites times experts, so it is computed once.
 #[derive(Default)]
-pub(crate) struct RecentRounds(Mutex<Arc<[RoundRecord]>>);
+struct Window {
+    records: Arc<[RoundRecord]>,
+    outweighed_sites: OutweighedSites,
+    unused_experts_advice: Option<String>,
+}
+
+#[derive(Default)]
+pub(crate) struct RecentRounds(Mutex<Arc<Window>>);
 
 impl RecentRounds {
     /// Returns the records newest first. If the latest cannot be read, they are the last ones that could.
     pub async fn load_records(&self, ledger: &ReplicatedLedger) -> Arc<[RoundRecord]> {
-        let _ = tokio::time::timeout(READ_TIMEOUT, self.update_records(ledger)).await;
-        self.0.lock().clone()
+        self.load_window(ledger).await.records.clone()
     }
 
     pub async fn list_advice(&self, ledger: &ReplicatedLedger) -> Vec<String> {
-        let records = self.load_records(ledger).await;
-        let layout = ledger.read(|ledger| ledger.get_layout().cloned());
-        let Some(layout) = layout else { return Vec::new() };
-        let outweighed_sites = find_outweighed_sites(&layout, &records);
-        let mut advice = ledger.read(|ledger| describe_small_sites(ledger, &records, outweighed_sites));
-        advice.extend(describe_unused_experts(&layout, &records));
+        let window = self.load_window(ledger).await;
+        let outweighed_sites = window.outweighed_sites.clone();
+        let mut advice = ledger.read(|ledger| describe_small_sites(ledger, &window.records, outweighed_sites));
+        advice.extend(window.unused_experts_advice.clone());
         advice
     }
 
-    async fn update_records(&self, ledger: &ReplicatedLedger) -> Option<()> {
-        let versions: Vec<_> = ledger.read(|ledger| {
-            ledger.iterate_published_versions(ledger.get_latest_version()).take(WINDOW_ROUND_COUNT).collect()
-        });
-        if self.0.lock().first().map(|record| &record.round) != versions.first() {
-            let mut records = Vec::new();
-            for version in versions {
-                records.push(ledger.read_archive(&format_round_key(version)).await.ok()??);
-            }
-            *self.0.lock() = records.into();
+    async fn load_window(&self, ledger: &ReplicatedLedger) -> Arc<Window> {
+        let previous = self.0.lock().clone();
+        if let Ok(Some((layout, records))) = timeout(READ_TIMEOUT, read_new_records(ledger, &previous.records)).await {
+            let window = run_compute(move || Window {
+                outweighed_sites: find_outweighed_sites(&layout, &records),
+                unused_experts_advice: describe_unused_experts(&layout, &records),
+                records: records.into(),
+            });
+            let window = Arc::new(window.await);
+            *self.0.lock() = window;
         }
-        Some(())
+        self.0.lock().clone()
     }
 }
 
+/// Returns `None` if `previous` is current, or a record cannot be read.
+async fn read_new_records(
+    ledger: &ReplicatedLedger,
+    previous: &[RoundRecord],
+) -> Option<(Arc<ModelLayout>, Vec<RoundRecord>)> {
+    let (layout, versions) = ledger.read(|ledger| {
+        let versions = ledger.iterate_published_versions(ledger.get_latest_version()).take(WINDOW_ROUND_COUNT);
+        Some((ledger.get_layout()?.clone(), Vec::from_iter(versions)))
+    })?;
+    if previous.first().map(|record| &record.round) == versions.first() {
+        return None;
+    }
+    let mut records = Vec::new();
+    for version in versions {
+        records.push(match previous.iter().find(|record| record.round == version) {
+            Some(record) => record.clone(),
+            None => ledger.read_archive(&format_round_key(version)).await.ok()??,
+        });
+    }
+    Some((layout, records))
+}
+
 /// Returns, by small site, the experts that it depends on and whose weight comes mostly from incidental use.
-fn find_outweighed_sites(layout: &ModelLayout, records: &[RoundRecord]) -> BTreeMap<String, BTreeSet<ExpertIndex>> {
+fn find_outweighed_sites(layout: &ModelLayout, records: &[RoundRecord]) -> OutweighedSites {
     let mut layers = BTreeSet::from_iter(list_routers(layout).into_iter().map(|router| router.experts));
     layers.extend(layers.is_empty().then(|| layout.iterate_experts().collect()));
-    let mut tokens = BTreeMap::<&str, Vec<f64>>::new();
-    for contribution in records.first().iter().flat_map(|record| &record.contributions) {
-        let counts = tokens.entry(&contribution.site).or_insert_with(|| vec![0.0; layout.get_expert_count() as usize]);
-        contribution.tokens.0.iter().for_each(|(expert, count)| counts[expert.0 as usize] += f64::from(*count));
+    let mut contributions = Vec::from_iter(records.first().into_iter().flat_map(|record| &record.contributions));
+    contributions.sort_by_key(|contribution| &contribution.site);
+    let sites = Vec::from_iter(contributions.chunk_by(|left, right| left.site == right.site));
+    // By expert, each site's index and count.
+    let mut users = vec![Vec::<(usize, f64)>::new(); layout.get_expert_count() as usize];
+    for (site_index, contributions) in sites.iter().enumerate() {
+        for (expert, count) in contributions.iter().flat_map(|contribution| &contribution.tokens.0) {
+            let users = &mut users[expert.0 as usize];
+            let previous_count = users.pop_if(|(index, _)| *index == site_index).map_or(0.0, |(_, count)| count);
+            users.push((site_index, previous_count + f64::from(*count)));
+        }
     }
-    let mut outweighed_sites = BTreeMap::<String, BTreeSet<_>>::new();
+    let mut outweighed_sites = OutweighedSites::new();
     for layer in layers {
-        let add_counts = |counts: &Vec<f64>| layer.iter().map(|expert| counts[expert.0 as usize]).sum::<f64>();
-        let sites = Vec::from_iter(tokens.iter().map(|(site, counts)| (*site, counts, add_counts(counts))));
-        let mean_total = sites.iter().map(|(.., total)| total * total).sum::<f64>()
-            / sites.iter().map(|(.., total)| total).sum::<f64>();
-        for (site, counts, total) in sites.iter().filter(|(.., total)| SMALL_SITE_FACTOR * total < mean_total) {
-            for expert in layer.iter().filter(|expert| counts[expert.0 as usize] / total >= MIN_DEPENDENT_SHARE) {
-                let max_incidental_share = (counts[expert.0 as usize] / total / INCIDENTAL_USE_FACTOR)
-                    .min(MAX_INCIDENTAL_USE / layer.len() as f64);
-                let weights = sites.iter().map(|(_, counts, total)| (counts[expert.0 as usize], total));
-                let sign_weight =
-                    |(count, total): (f64, &f64)| if count < max_incidental_share * total { count } else { -count };
-                if weights.map(sign_weight).sum::<f64>() > 0.0 {
-                    outweighed_sites.entry(site.to_string()).or_default().insert(*expert);
+        let mut totals = vec![0.0; sites.len()];
+        layer.iter().flat_map(|expert| &users[expert.0 as usize]).for_each(|(index, count)| totals[*index] += count);
+        let mean_total = totals.iter().map(|total| total * total).sum::<f64>() / totals.iter().sum::<f64>();
+        for expert in &layer {
+            let users = &users[expert.0 as usize];
+            for &(site_index, count) in users {
+                let share = count / totals[site_index];
+                let max_incidental_share = (share / INCIDENTAL_USE_FACTOR).min(MAX_INCIDENTAL_USE / layer.len() as f64);
+                let sign_weight = |&(index, count): &(usize, f64)| {
+                    if count < max_incidental_share * totals[index] { count } else { -count }
+                };
+                if SMALL_SITE_FACTOR * totals[site_index] < mean_total
+                    && share >= MIN_DEPENDENT_SHARE
+                    && users.iter().map(sign_weight).sum::<f64>() > 0.0
+                {
+                    outweighed_sites.entry(sites[site_index][0].site.clone()).or_default().insert(*expert);
                 }
             }
         }
@@ -94,7 +135,7 @@ fn find_outweighed_sites(layout: &ModelLayout, records: &[RoundRecord]) -> BTree
 fn describe_small_sites(
     ledger: &Ledger,
     records: &[RoundRecord],
-    mut outweighed_sites: BTreeMap<String, BTreeSet<ExpertIndex>>,
+    mut outweighed_sites: OutweighedSites,
 ) -> Vec<String> {
     const REMEDY: &str = "`moefed experts reserve EXPERTS --sites SITES` gives them experts of their own";
     let (settings, mut advice) = (ledger.get_settings(), Vec::new());
@@ -131,11 +172,12 @@ fn describe_small_sites(
 }
 
 fn describe_unused_experts(layout: &ModelLayout, records: &[RoundRecord]) -> Option<String> {
-    let mut unused_experts = BTreeSet::from_iter(layout.iterate_experts());
+    let mut is_used = vec![false; layout.get_expert_count() as usize];
     let contributions = records.iter().flat_map(|record| &record.contributions);
     for expert in contributions.flat_map(|contribution| contribution.tokens.iterate_experts()) {
-        unused_experts.remove(&expert);
+        is_used[expert.0 as usize] = true;
     }
+    let unused_experts = Vec::from_iter(layout.iterate_experts().filter(|expert| !is_used[expert.0 as usize]));
     let round_count = records.iter().filter(|record| !record.contributions.is_empty()).count();
     (round_count == WINDOW_ROUND_COUNT && !unused_experts.is_empty()).then(|| {
         format!(

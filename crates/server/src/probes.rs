@@ -159,10 +159,13 @@ impl NodeProbes {
         statuses.filter(|status| status.leader.is_some()).max_by_key(|status| status.term)?.leader.map(NodeId)
     }
 
+    pub fn find_stripe_leader(&self, placement: &StripePlacement) -> Option<NodeId> {
+        placement.replicas.iter().copied().find(|node| self.find_probe(*node).is_some())
+    }
+
     pub fn build_stripe_status(&self, placement: &StripePlacement) -> StripeStatus {
-        let leader = placement.replicas.iter().find(|node| self.find_probe(**node).is_some());
         StripeStatus {
-            leader: leader.map(|node| self.get_name(*node)),
+            leader: self.find_stripe_leader(placement).map(|node| self.get_name(node)),
             replicas: placement.replicas.iter().map(|node| self.get_name(*node)).collect(),
             substitutes: placement.substitutes.iter().map(|node| self.get_name(*node)).collect(),
         }

@@ -3,31 +3,65 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use moefed_ledger::Ledger;
-use moefed_platform::process::get_unix_millis;
+use moefed_platform::process::{get_unix_millis, run_sized_compute};
 use moefed_protocol::status::{ClusterStatus, ExpertStatus, NodeStatus};
-use moefed_protocol::{Group, NodeId, StripePlacement};
+use moefed_protocol::{ExpertIndex, Group, NodeId};
 
 use crate::idle_sites::describe_empty_round;
 use crate::node::NodeContext;
 use crate::probes::{BUILD_STATUS, NodeProbes, PROBE_TIMEOUT, Probe, StatusRequest};
 use crate::problems::list_problems;
 
-/// If this node's ledger may be out of date and another node's is not, that node builds the status.
-pub(crate) async fn build_status(context: &NodeContext) -> ClusterStatus {
+/// If this node's ledger may be out of date and another node's is not, that node builds the status. It lists the stripes
+/// of `experts`, or of all.
+pub(crate) async fn build_status(context: &NodeContext, experts: Option<&BTreeSet<ExpertIndex>>) -> ClusterStatus {
     let probes = collect_current_probes(context).await;
     if !probes.find_probe(context.config.node_id).is_some_and(|probe| probe.has_quorum)
         && let Some((node, _)) = probes.iterate_probes().find(|(_, probe)| probe.has_quorum)
-        && let Ok(status) =
+        && let Ok(mut status) =
             context.rpc.call_node(node, &BUILD_STATUS, &StatusRequest::BuildStatus, 2 * PROBE_TIMEOUT).await
     {
+        status.experts.retain(|expert| experts.is_none_or(|experts| experts.contains(&expert.index)));
         return status;
     }
-    context.ledger.read(|ledger| assemble_status(context, ledger, &probes))
+    assemble_status(context, probes, experts).await
 }
 
 pub(crate) async fn build_local_status(context: &NodeContext) -> ClusterStatus {
-    let probes = collect_current_probes(context).await;
-    context.ledger.read(|ledger| assemble_status(context, ledger, &probes))
+    assemble_status(context, collect_current_probes(context).await, None).await
+}
+
+/// What takes time in the number of stripes is computed outside the ledger's lock.
+async fn assemble_status(
+    context: &NodeContext,
+    probes: NodeProbes,
+    experts: Option<&BTreeSet<ExpertIndex>>,
+) -> ClusterStatus {
+    let (mut status, layout, placement) = context.ledger.read(|ledger| {
+        (summarize_ledger(context, ledger, &probes), ledger.get_layout().cloned(), ledger.get_placement().clone())
+    });
+    let Some(layout) = layout else { return status };
+    let experts = Vec::from_iter(layout.iterate_experts().filter(|it| experts.is_none_or(|set| set.contains(it))));
+    run_sized_compute(size_of_val(&placement.stripes[..]), move || {
+        let list_stripes = |group| {
+            let stripes = &placement.stripes[layout.get_group_range(group)];
+            stripes.iter().map(|stripe| probes.build_stripe_status(stripe)).collect()
+        };
+        status.gate = list_stripes(Group::Gate);
+        let build_expert = |index| ExpertStatus { index, stripes: list_stripes(Group::Expert(index)) };
+        status.experts = experts.into_iter().map(build_expert).collect();
+        let mut nodes = BTreeMap::from_iter(status.nodes.iter_mut().map(|node| (node.id, node)));
+        for stripe in placement.stripes.iter() {
+            let leader = probes.find_stripe_leader(stripe);
+            for holder in stripe.iterate_holders() {
+                let Some(node) = nodes.get_mut(&holder) else { continue };
+                node.stripe_count += 1;
+                node.led_stripe_count += usize::from(leader == Some(holder));
+            }
+        }
+        status
+    })
+    .await
 }
 
 /// Probing this node catches its ledger up, which may reveal other nodes than the ones probed.
@@ -37,12 +71,8 @@ async fn collect_current_probes(context: &NodeContext) -> NodeProbes {
     if is_current { probes } else { NodeProbes::probe_nodes(context).await }
 }
 
-fn assemble_status(context: &NodeContext, ledger: &Ledger, probes: &NodeProbes) -> ClusterStatus {
-    let list_stripes = |group| {
-        let stripes = ledger.get_layout().into_iter().flat_map(|layout| layout.iterate_group_stripes(group));
-        stripes.map(|stripe| probes.build_stripe_status(ledger.get_placement().get_stripe(stripe))).collect()
-    };
-    let experts = ledger.get_layout().into_iter().flat_map(|layout| layout.iterate_experts());
+/// Returns the status without what depends on the placement.
+fn summarize_ledger(context: &NodeContext, ledger: &Ledger, probes: &NodeProbes) -> ClusterStatus {
     let voters = context.ledger.list_voters();
     let mut pinned_versions = ledger.get_pinned_versions().clone();
     pinned_versions.extend(ledger.find_best_version().map(|best| best.version));
@@ -65,8 +95,8 @@ fn assemble_status(context: &NodeContext, ledger: &Ledger, probes: &NodeProbes) 
         feature_level: Some(ledger.get_feature_level().into()),
         ledger_leader: probes.find_leader().map(|node| probes.get_name(node)),
         nodes: list_node_statuses(ledger, probes, &voters),
-        gate: list_stripes(Group::Gate),
-        experts: experts.map(|index| ExpertStatus { index, stripes: list_stripes(Group::Expert(index)) }).collect(),
+        gate: Vec::new(),
+        experts: Vec::new(),
         load: context.load.get_state().plan.0,
         problems,
         advice: Vec::new(),
@@ -76,10 +106,6 @@ fn assemble_status(context: &NodeContext, ledger: &Ledger, probes: &NodeProbes) 
 }
 
 fn list_node_statuses(ledger: &Ledger, probes: &NodeProbes, voters: &BTreeSet<NodeId>) -> Vec<NodeStatus> {
-    let mut stripe_counts = BTreeMap::<NodeId, usize>::new();
-    for node in ledger.get_placement().stripes.iter().flat_map(StripePlacement::iterate_holders) {
-        *stripe_counts.entry(node).or_default() += 1;
-    }
     let statuses = probes.0.values().map(|(spec, result)| {
         let (probe, record) = (result.as_ref().ok(), ledger.iterate_nodes().find(|record| record.spec.id == spec.id));
         NodeStatus {
@@ -90,7 +116,8 @@ fn list_node_statuses(ledger: &Ledger, probes: &NodeProbes, voters: &BTreeSet<No
             ready: probe.is_some_and(Probe::is_ready),
             is_voter: voters.contains(&spec.id),
             is_draining: record.is_none_or(|record| record.state != moefed_ledger::NodeState::Active),
-            stripe_count: stripe_counts.get(&spec.id).copied().unwrap_or(0),
+            stripe_count: 0,
+            led_stripe_count: 0,
             capacity: probe.map(|probe| probe.report.capacity),
             feature_level: probe.map(|probe| probe.report.feature_level.max(1)),
             shard: probe.map(|probe| probe.report.shard.clone()),

@@ -106,7 +106,7 @@ impl Admin {
 
     /// Returns the hash of every stripe of a retained version.
     pub async fn get_stripe_hashes(&self, version: Version) -> Result<Vec<Hash>> {
-        let manifest = fetch_manifest(&self.reader, Some(version), None, None);
+        let manifest = fetch_manifest(&self.reader, Some(version), None, None, None);
         let (layout, manifest) = tokio::try_join!(biased; self.get_layout(), manifest)?;
         Ok(collect_hashes(&layout, &manifest, None)?.into_values().collect())
     }

@@ -15,7 +15,7 @@ use super::stripe_downloads::Decoding;
 use super::{Site, SyncOutcome};
 use crate::Result;
 use crate::budget::{ASSUMED_DOWNLINK_BYTES_PER_SECOND, BackgroundPlan};
-use crate::weights::{StripeKey, collect_hashes, fetch_manifest};
+use crate::weights::{StripeKey, collect_hashes};
 
 /// A step consists of whole experts, and takes about this long. A shorter one would measure latency, not the link.
 const STEP_SECONDS: f64 = 0.5;
@@ -57,7 +57,7 @@ impl Site {
             return Ok(totals.into_outcome(version));
         }
         cache.pin_complete_copies();
-        let manifest = fetch_manifest(&self.connection, Some(version), None, None).await?;
+        let manifest = self.downloader.fetch_manifest(version, None).await?;
         let format = self.get_synced_format();
         let mut keys = list_keys(&layout, collect_hashes(&layout, &manifest, None)?, format);
         keys.retain(|key| cache.get_synced_key(version, key.stripe).is_none());

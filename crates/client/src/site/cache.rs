@@ -194,6 +194,14 @@ impl WeightsCache {
         self.index.lock().synced.as_ref().map(|synced| synced.roundings.clone()).unwrap_or_default()
     }
 
+    /// Returns the synced version or else the whole one, if it includes all `stripes`, with their hashes.
+    pub fn find_version_hashes(&self, stripes: &[StripeIndex]) -> Option<(Version, Vec<Hash>)> {
+        let index = self.index.lock();
+        [&index.synced, &index.whole].into_iter().flatten().find_map(|it| {
+            Some((it.version, stripes.iter().map(|stripe| it.hashes.get(stripe).copied()).collect::<Option<_>>()?))
+        })
+    }
+
     /// Returns the key of `stripe`, if `version` is the synced version and includes the stripe.
     pub fn get_synced_key(&self, version: Version, stripe: StripeIndex) -> Option<StripeKey> {
         let index = self.index.lock();

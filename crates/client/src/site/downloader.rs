@@ -20,7 +20,7 @@ use super::stripe_downloads::Decoding;
 use crate::connection::{Connection, Direction};
 use crate::stripe_io::map_stripes;
 use crate::weights::{
-    StripeHashes, StripeKey, collect_hashes, fetch_manifest, hold_version_during, list_model_stripes,
+    HeldManifest, StripeHashes, StripeKey, collect_hashes, fetch_manifest, hold_version_during, list_model_stripes,
 };
 use crate::{ClientError, Event, Result, StripeSink};
 
@@ -206,7 +206,7 @@ impl Downloader {
             match stripes.map(|stripe| Some((stripe, self.cache.get_synced_key(version, stripe)?.hash))).collect() {
                 Some(hashes) => hashes,
                 None => {
-                    let manifest = fetch_manifest(&self.connection, Some(version), None, Some(experts)).await?;
+                    let manifest = self.fetch_manifest(version, Some(experts)).await?;
                     collect_hashes(&layout, &manifest, Some(experts))?
                 }
             };
@@ -279,13 +279,33 @@ impl Downloader {
         Ok(layout)
     }
 
+    async fn find_held_manifest(&self, experts: Option<&BTreeSet<ExpertIndex>>) -> Result<Option<HeldManifest>> {
+        // A first sync fetches the layout and the manifest at the same time.
+        if self.get_synced_version().is_none() {
+            return Ok(None);
+        }
+        let layout = self.rounds.get_layout().await?;
+        let held = self.cache.find_version_hashes(&list_model_stripes(&layout, experts));
+        Ok(held.map(|(version, hashes)| HeldManifest { layout, version, hashes }))
+    }
+
+    pub async fn fetch_manifest(
+        &self,
+        version: Version,
+        experts: Option<&BTreeSet<ExpertIndex>>,
+    ) -> Result<VersionManifest> {
+        let held = self.find_held_manifest(experts).await?;
+        fetch_manifest(&self.connection, Some(version), None, experts, held.as_ref()).await
+    }
+
     async fn poll_manifest<M: Future<Output = ()>>(
         &self,
         minimum: Version,
         experts: Option<&BTreeSet<ExpertIndex>>,
         maintain: impl Fn(RoundInfo) -> M,
     ) -> Result<VersionManifest> {
-        let poll = |minimum| fetch_manifest(&self.connection, None, minimum, experts);
+        let held = self.find_held_manifest(experts).await?;
+        let poll = |minimum| fetch_manifest(&self.connection, None, minimum, experts, held.as_ref());
         self.rounds.poll_until(minimum, poll, |manifest| &manifest.round, maintain).await
     }
 

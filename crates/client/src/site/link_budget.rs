@@ -13,7 +13,7 @@ use super::link_rates::persist_rates;
 use crate::budget::LinkRates;
 use crate::connection::Direction;
 use crate::stripe_io::map_stripes;
-use crate::weights::{StripeKey, collect_hashes, fetch_manifest};
+use crate::weights::{StripeKey, collect_hashes};
 use crate::{ClientError, Result, StripeSink};
 
 fn list_experts_with_stripe(layout: &ModelLayout, predicate: impl Fn(StripeIndex) -> bool) -> Vec<ExpertIndex> {
@@ -37,7 +37,7 @@ impl Site {
     /// Returns the experts that [`Self::fetch_experts`] would have to download for `version`.
     pub async fn list_outdated_experts(&self, version: Version) -> Result<Vec<ExpertIndex>> {
         let (layout, format) = (self.get_layout().await?, self.get_synced_format());
-        let manifest = fetch_manifest(&self.connection, Some(version), None, None).await?;
+        let manifest = self.downloader.fetch_manifest(version, None).await?;
         let hashes = collect_hashes(&layout, &manifest, None)?;
         Ok(list_experts_with_stripe(&layout, |stripe| {
             let key = self.downloader.cache.resolve_key(StripeKey::new(&layout, stripe, hashes[&stripe], format));

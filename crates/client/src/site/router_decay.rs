@@ -58,7 +58,7 @@ impl Site {
         }
         if !missing_stripes.is_empty() {
             let no_experts = BTreeSet::new();
-            let manifest = fetch_manifest(&self.connection, Some(version), None, Some(&no_experts)).await?;
+            let manifest = fetch_manifest(&self.connection, Some(version), None, Some(&no_experts), None).await?;
             let hashes = collect_hashes(&layout, &manifest, Some(&no_experts))?;
             for stripe in missing_stripes {
                 let key = StripeKey::for_exact_weights(stripe, hashes[&stripe]);

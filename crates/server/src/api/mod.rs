@@ -23,7 +23,9 @@ mod privacy;
 mod records;
 mod restore;
 pub(crate) mod restored_version;
+mod round_views;
 mod submissions;
+mod version_manifest;
 
 use axum::Router;
 use axum::extract::{MatchedPath, Request, State};
@@ -58,7 +60,7 @@ fn collect_routes() -> OpenApiRouter<NodeContext> {
         .routes(routes!(link_test::test_link))
         .routes(routes!(model::get_layout))
         .routes(routes!(model::get_round))
-        .routes(routes!(model::get_version))
+        .routes(routes!(version_manifest::get_version))
         .routes(routes!(holds::hold_version))
         .routes(routes!(model::download_weights, administration::import_weights))
         .routes(routes!(submissions::begin_submission))
@@ -84,6 +86,8 @@ fn collect_routes() -> OpenApiRouter<NodeContext> {
         .routes(routes!(records::list_own_receipts))
         .routes(routes!(records::get_round_record))
         .routes(routes!(records::get_round_activity))
+        .routes(routes!(round_views::get_round_summary))
+        .routes(routes!(round_views::list_expert_shares))
         .routes(routes!(records::get_manifest))
         .routes(routes!(monitoring::get_status))
         .routes(routes!(monitoring::get_metrics))

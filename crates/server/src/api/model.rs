@@ -1,6 +1,5 @@
-//! What every role may read: the placement, the layout, the round, versions and weights.
+//! What every role may read: the placement, the layout, the round and weights.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,13 +10,11 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use moefed_ledger::Ledger;
 use moefed_platform::process::get_unix_millis;
-use moefed_protocol::api::{ClusterInfo, Liveness, NodeEndpoint, Precision, RoundInfo, VersionManifest, WeightsFormat};
+use moefed_protocol::api::{ClusterInfo, Liveness, NodeEndpoint, Precision, RoundInfo, WeightsFormat};
 use moefed_protocol::instructions::partition_reserved_experts;
 use moefed_protocol::layout::LayoutSpec;
 use moefed_protocol::weights_batch::{FurtherStripe, MAX_BATCHED_STRIPE_BYTES, MAX_BATCHED_STRIPE_COUNT, join_stripes};
-use moefed_protocol::{
-    ApiError, ErrorCode, ExpertIndex, FeatureLevel, Group, Hash, ModelLayout, StripeIndex, Version, quote_excerpt,
-};
+use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, Hash, ModelLayout, StripeIndex, Version};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -25,16 +22,13 @@ use super::authentication::{AnyRole, Caller, WithoutQuorum};
 use super::error::HttpResult;
 use super::extractors::{Binary, Path, Query, get_stripe_bytes, load_response};
 use crate::node::NodeContext;
-use crate::response_cache::{create_json_response, encode_json};
 use crate::shard::DownloadRequest;
 
 const LOST_CHUNK_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_WAIT_MS: u64 = 60_000;
-/// A hash in a version's manifest, with its quotes and comma.
-const JSON_HASH_BYTES: usize = 2 * size_of::<Hash>() + 3;
 
-fn get_layout_of(ledger: &Ledger) -> Result<&ModelLayout, ApiError> {
-    Ok(ledger.get_layout().ok_or_else(|| ApiError::unavailable("the cluster has not been created"))?)
+pub(super) fn get_layout_of(ledger: &Ledger) -> Result<&Arc<ModelLayout>, ApiError> {
+    ledger.get_layout().ok_or_else(|| ApiError::unavailable("the cluster has not been created"))
 }
 
 /// Get the nodes and the replicas of each stripe
@@ -114,7 +108,7 @@ async fn wait_for_lost_chunks(context: &NodeContext, site: &str) {
 }
 
 impl WaitQuery {
-    async fn wait_for_version(
+    pub(super) async fn wait_for_version(
         &self,
         context: &NodeContext,
         caller: &Caller<AnyRole>,
@@ -136,7 +130,11 @@ impl WaitQuery {
     }
 }
 
-fn build_round_info(context: &NodeContext, ledger: &Ledger, caller: &Caller<AnyRole>) -> Result<RoundInfo, ApiError> {
+pub(super) fn build_round_info(
+    context: &NodeContext,
+    ledger: &Ledger,
+    caller: &Caller<AnyRole>,
+) -> Result<RoundInfo, ApiError> {
     ledger.check_open()?;
     let server_time_ms = get_unix_millis();
     let round = ledger.get_round(ledger.get_open_round()).expect("an open cluster has an open round");
@@ -191,83 +189,6 @@ pub(super) async fn get_round(
     }
     query.wait_for_version(&context, &caller, None).await?;
     Ok(Json(context.ledger.read(|ledger| build_round_info(&context, ledger, &caller))?))
-}
-
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub(super) struct ExpertsQuery {
-    /// Comma-separated expert indexes. Absent for all experts; empty for none.
-    experts: Option<String>,
-}
-
-impl ExpertsQuery {
-    fn parse_experts(&self, layout: &ModelLayout) -> Result<BTreeSet<ExpertIndex>, ApiError> {
-        let Some(list) = &self.experts else { return Ok(layout.iterate_experts().collect()) };
-        let parse_expert = |text: &str| {
-            text.parse().ok().filter(|expert: &ExpertIndex| expert.0 < layout.get_expert_count()).ok_or_else(|| {
-                let last_expert = layout.get_expert_count() - 1;
-                ApiError::invalid_input(format!("unknown expert {text:.40}: expected 0 to {last_expert}"))
-            })
-        };
-        list.split(',').map(str::trim).filter(|text| !text.is_empty()).map(parse_expert).collect()
-    }
-}
-
-fn build_manifest(
-    context: &NodeContext,
-    ledger: &Ledger,
-    caller: &Caller<AnyRole>,
-    requested: Option<Version>,
-    experts: &BTreeSet<ExpertIndex>,
-) -> Result<VersionManifest, ApiError> {
-    let (layout, round) = (get_layout_of(ledger)?, build_round_info(context, ledger, caller)?);
-    let version = requested.unwrap_or(round.version);
-    let hashes = ledger.get_retained_version(version)?;
-    if caller.is_site() {
-        context.recent_syncs.record_request(&caller.name, Some(version));
-    }
-    let list_hashes = |group| layout.iterate_group_stripes(group).map(|stripe| hashes[stripe.to_usize()]).collect();
-    Ok(VersionManifest {
-        version,
-        gate: list_hashes(Group::Gate),
-        frozen: list_hashes(Group::Frozen),
-        experts: experts.iter().map(|expert| (*expert, list_hashes(Group::Expert(*expert)))).collect(),
-        round,
-    })
-}
-
-/// Get the stripe hashes of a version, linearizably
-#[utoipa::path(
-    get, path = "/v1/versions/{version}", tag = "any role",
-    params(("version" = String, Path, description = "A version number or `latest`"), ExpertsQuery, WaitQuery),
-    responses((status = 200, body = VersionManifest))
-)]
-pub(super) async fn get_version(
-    caller: Caller<AnyRole>,
-    State(context): State<NodeContext>,
-    Path(version): Path<String>,
-    Query(experts_query): Query<ExpertsQuery>,
-    Query(wait_query): Query<WaitQuery>,
-) -> HttpResult<Response> {
-    caller.check_rate(&context.admission.metadata_requests)?;
-    let requested = (version != "latest").then(|| version.parse()).transpose();
-    let requested = requested.map_err(|_| {
-        ApiError::invalid_input(format!("version is {}, expected a number or \"latest\"", quote_excerpt(&version)))
-    })?;
-    let (experts, stripe_count) = context.ledger.read(|ledger| {
-        let layout = get_layout_of(ledger)?;
-        let experts = experts_query.parse_experts(layout)?;
-        let groups = experts.iter().copied().map(Group::Expert).chain([Group::Gate, Group::Frozen]);
-        let stripe_count = groups.flat_map(|group| layout.iterate_group_stripes(group)).count();
-        Ok::<_, ApiError>((experts, stripe_count))
-    })?;
-    wait_query.wait_for_version(&context, &caller, requested).await?;
-    // Its size is proportional to the model, and a client may leave any number of responses unread.
-    let encode = async || {
-        let manifest = context.ledger.read(|ledger| build_manifest(&context, ledger, &caller, requested, &experts))?;
-        Ok(context.shard.replica.cache.reserve_for(encode_json(&manifest)))
-    };
-    Ok(create_json_response(load_response(&context, &caller.name, stripe_count * JSON_HASH_BYTES, encode).await?))
 }
 
 #[derive(Deserialize, IntoParams)]

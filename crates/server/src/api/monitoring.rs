@@ -8,11 +8,16 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use http::header::CONTENT_TYPE;
 use moefed_ledger::Ledger;
+use moefed_platform::process::run_sized_compute;
 use moefed_protocol::ErrorCode;
 use moefed_protocol::status::ClusterStatus;
+use moefed_protocol::version_query::parse_expert_list;
+use serde::Deserialize;
+use utoipa::IntoParams;
 
 use super::authentication::{Caller, Operator, OperatorOrAuditor, WithoutQuorum};
 use super::error::HttpResult;
+use super::extractors::Query;
 use crate::idle_sites::{collect_idle_sites, describe_idle_sites};
 use crate::node::NodeContext;
 use crate::response_cache::{create_json_response, encode_json};
@@ -20,16 +25,29 @@ use crate::{metrics, probes, status};
 
 static DESCRIPTION: LazyLock<Bytes> = LazyLock::new(|| encode_json(&super::build_openapi()));
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct StatusQuery {
+    /// Comma-separated indexes of the experts whose stripes to list. Absent for all experts; empty for none.
+    experts: Option<String>,
+}
+
 /// Get the cluster's status, from fresh probes of all nodes
-#[utoipa::path(get, path = "/v1/status", tag = "operator", responses((status = 200, body = ClusterStatus)))]
+#[utoipa::path(get, path = "/v1/status", tag = "operator", params(StatusQuery), responses((status = 200, body = ClusterStatus)))]
 pub(super) async fn get_status(
     caller: Caller<WithoutQuorum<Operator>>,
     State(context): State<NodeContext>,
-) -> Json<ClusterStatus> {
-    let (mut status, idle_sites) = tokio::join!(status::build_status(&context), collect_idle_sites(&context));
+    Query(query): Query<StatusQuery>,
+) -> HttpResult<Response> {
+    let experts = query.experts.as_deref().map(parse_expert_list).transpose()?;
+    let build_status = status::build_status(&context, experts.as_ref());
+    let (mut status, idle_sites) = tokio::join!(build_status, collect_idle_sites(&context));
     status.problems.extend(describe_idle_sites(&idle_sites));
     let advice = context.recent_rounds.list_advice(&context.ledger).await;
-    Json(ClusterStatus { settings: status.settings.restrict_to(caller.feature_level), advice, idle_sites, ..status })
+    let status =
+        ClusterStatus { settings: status.settings.restrict_to(caller.feature_level), advice, idle_sites, ..status };
+    let stripe_bytes = status.experts.iter().map(|expert| size_of_val(&expert.stripes[..])).sum();
+    Ok(run_sized_compute(stripe_bytes, move || Json(status).into_response()).await)
 }
 
 /// Get this node's Prometheus metrics

@@ -183,7 +183,7 @@ pub(super) async fn get_round_record(
     Ok(Json(load_round_record(&context, round).await?))
 }
 
-/// Get each site's state and largest delta, and each expert's contributors, in a round
+/// Get each site's state and largest delta, and each expert's use, in a round
 #[utoipa::path(
     get, path = "/v1/rounds/{round}/activity", tag = "operator", responses((status = 200, body = RoundActivity))
 )]
@@ -196,7 +196,7 @@ pub(super) async fn get_round_activity(
     Ok(Json(build_activity(&context, &record).await?))
 }
 
-async fn load_round_record(context: &NodeContext, round: Version) -> Result<RoundRecord, ApiError> {
+pub(super) async fn load_round_record(context: &NodeContext, round: Version) -> Result<RoundRecord, ApiError> {
     context.ledger.wait_for_barrier().await?;
     let record = match context.ledger.read(|ledger| ledger.build_round_record(round)) {
         None => context.ledger.read_archive(&format_round_key(round)).await?,

@@ -1,8 +1,7 @@
-//! One round as the dashboard shows it: every site's state and delta size, and every expert's contributors.
+//! One round as the dashboard shows it: every site's state and delta size, and every expert's use.
 //!
 //! A closed round is described by its record and its receipts alone, so later events never change it.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use moefed_ledger::{Ledger, SubmissionLookup};
@@ -51,14 +50,6 @@ struct SiteActivity {
     is_outlier: bool,
 }
 
-#[derive(Clone, Serialize, ToSchema)]
-struct Share {
-    /// An index into `sites`.
-    site_index: usize,
-    /// The site's weight in the merge, after any token cap.
-    token_count: u64,
-}
-
 #[derive(Serialize, ToSchema)]
 pub(crate) struct RoundActivity {
     round: Version,
@@ -68,8 +59,10 @@ pub(crate) struct RoundActivity {
     /// False at feature level 1, whose records have neither refusals nor the sites without a contribution.
     has_all_sites: bool,
     sites: Vec<SiteActivity>,
-    /// The contributors of each expert, largest first.
-    experts: Vec<Vec<Share>>,
+    /// By expert, the number of its contributors.
+    expert_site_counts: Vec<u32>,
+    /// By expert, the sum of its contributors' weights in the merge, after any token cap.
+    expert_token_counts: Vec<u64>,
     median_delta: Option<f32>,
     outlier_factor: f32,
 }
@@ -77,6 +70,7 @@ pub(crate) struct RoundActivity {
 pub(crate) async fn build_activity(context: &NodeContext, record: &RoundRecord) -> Result<RoundActivity, ApiError> {
     let private_sites = list_private_sites(context, record).await?;
     let mut activity = context.ledger.read(|ledger| summarize_round(ledger, record));
+    count_expert_use(record, &mut activity);
     activity.median_delta = mark_outliers(&mut activity.sites, &private_sites);
     if activity.sites.iter().any(|site| site.state == SiteState::Uploading) {
         let probes = NodeProbes::probe_nodes(context).await;
@@ -121,25 +115,34 @@ fn list_account_states<'a>(ledger: &'a Ledger, record: &'a RoundRecord) -> BTree
     active_sites.chain(record.uncounted_sites.iter().map(|(name, state)| (name.as_str(), *state))).collect()
 }
 
-fn summarize_round(ledger: &Ledger, record: &RoundRecord) -> RoundActivity {
-    let mut contributions_by_site = BTreeMap::<&str, (Vec<&Contribution>, Vec<TokenCounts>)>::new();
+/// Also sets the sites' counts. This takes time in sites times experts, so it runs outside the ledger's lock.
+fn count_expert_use(record: &RoundRecord, activity: &mut RoundActivity) {
+    let mut tokens_by_site = BTreeMap::<&str, Vec<TokenCounts>>::new();
     for (contribution, capped_tokens) in record.contributions.iter().zip(list_capped_tokens(record)) {
-        contributions_by_site.entry(&contribution.site).or_default().extend([(contribution, capped_tokens)]);
+        tokens_by_site.entry(&contribution.site).or_default().push(capped_tokens);
     }
-    let expert_count = ledger.get_layout().map_or(0, |layout| layout.get_expert_count());
-    let (mut sites, mut experts) = (Vec::new(), vec![Vec::<Share>::new(); expert_count as usize]);
-    for (site_index, (name, account_state)) in list_account_states(ledger, record).into_iter().enumerate() {
-        let (contributions, capped_tokens) = contributions_by_site.remove(name).unwrap_or_default();
-        sites.push(summarize_site(ledger, record, name, account_state, &contributions));
-        for (expert, count) in capped_tokens.into_iter().flat_map(|tokens| tokens.0) {
-            let shares = &mut experts[expert.0 as usize];
-            match shares.last_mut().filter(|share| share.site_index == site_index) {
-                Some(share) => share.token_count += u64::from(count),
-                None => shares.push(Share { site_index, token_count: count.into() }),
+    let mut last_site_indexes = vec![usize::MAX; activity.expert_site_counts.len()];
+    for (site_index, site) in activity.sites.iter_mut().enumerate() {
+        for (expert, count) in tokens_by_site.remove(&*site.name).into_iter().flatten().flat_map(|tokens| tokens.0) {
+            let index = expert.0 as usize;
+            activity.expert_token_counts[index] += u64::from(count);
+            if std::mem::replace(&mut last_site_indexes[index], site_index) != site_index {
+                activity.expert_site_counts[index] += 1;
+                site.expert_count += 1;
             }
         }
     }
-    experts.iter_mut().for_each(|shares| shares.sort_by_key(|share| Reverse(share.token_count)));
+}
+
+fn summarize_round(ledger: &Ledger, record: &RoundRecord) -> RoundActivity {
+    let mut contributions_by_site = BTreeMap::<&str, Vec<&Contribution>>::new();
+    for contribution in &record.contributions {
+        contributions_by_site.entry(&contribution.site).or_default().push(contribution);
+    }
+    let expert_count = ledger.get_layout().map_or(0, |layout| layout.get_expert_count() as usize);
+    let sites = list_account_states(ledger, record).into_iter().map(|(name, account_state)| {
+        summarize_site(ledger, record, name, account_state, &contributions_by_site.remove(name).unwrap_or_default())
+    });
     RoundActivity {
         round: record.round,
         duration_ms: ledger.get_round(record.round).map(|round| round.duration_ms),
@@ -147,8 +150,9 @@ fn summarize_round(ledger: &Ledger, record: &RoundRecord) -> RoundActivity {
         has_all_sites: record.feature_level >= FeatureLevel::V2,
         median_delta: None,
         outlier_factor: OUTLIER_FACTOR,
-        sites,
-        experts,
+        sites: sites.collect(),
+        expert_site_counts: vec![0; expert_count],
+        expert_token_counts: vec![0; expert_count],
     }
 }
 
@@ -171,13 +175,12 @@ fn summarize_site(
         AccountState::Active if !refusal_reasons.is_empty() => SiteState::Refused,
         AccountState::Active => SiteState::Absent,
     };
-    let experts: BTreeSet<_> = contributions.iter().flat_map(|entry| entry.tokens.iterate_experts()).collect();
     SiteActivity {
         name: name.to_owned(),
         state,
         is_outlier: refusal_reasons.contains(&RefusalReason::Outlier),
         refusal_reasons,
-        expert_count: experts.len(),
+        expert_count: 0,
         token_count: contributions.iter().map(|entry| entry.tokens.get_total()).sum(),
         encoded_bytes: contributions.iter().map(|entry| entry.encoded_bytes).sum(),
         largest_delta: contributions.iter().filter_map(|entry| Some(entry.magnitude?.largest_delta)).reduce(f32::max),

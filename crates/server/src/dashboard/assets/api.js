@@ -5,6 +5,14 @@ const FEATURE_LEVEL = 3;
 const REQUEST_TIMEOUT_MS = 10000;
 /** A value is stale once its replacement is this late. A status takes 1.2 s while another node hangs. */
 const STALE_DELAY_MS = 2500;
+/** A large value is polled less often, so that neither the node nor the page spends its time on it. */
+const MAX_POLLED_BYTES_PER_MS = 300;
+
+/** The encoded length of each parsed response. */
+const responseBytes = new WeakMap();
+
+/** Returns the encoded length of `response`, or 0 if `fetchJson` did not return it. */
+export const getResponseBytes = (response) => responseBytes.get(response) ?? 0;
 
 export async function fetchJson(path, token = sessionStorage.getItem(TOKEN_KEY)) {
   const headers = { Authorization: `Bearer ${token}`, "moefed-feature-level": FEATURE_LEVEL };
@@ -13,21 +21,31 @@ export async function fetchJson(path, token = sessionStorage.getItem(TOKEN_KEY))
     cache: "no-store",
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
   }).catch(() => Promise.reject(new Error(`${location.host} does not answer`)));
-  if (response.ok) return response.json();
+  if (response.ok) {
+    const text = await response.text();
+    const value = JSON.parse(text);
+    responseBytes.set(value, text.length);
+    return value;
+  }
   const { message } = await response.json().catch(() => ({}));
   throw Object.assign(new Error(message ?? `HTTP status ${response.status}`), { status: response.status });
 }
 
-/** A value that is loaded again every `intervalMs`, and knows when it is stale. */
+/** A value that is loaded again after `minIntervalMs` or, if `countBytes` of it is large, later. It knows when it is stale. */
 export class Source {
-  #intervalMs;
+  #minIntervalMs;
   #load;
+  #countBytes;
   #key;
   #entry;
 
-  constructor(intervalMs, load) {
-    [this.#intervalMs, this.#load] = [intervalMs, load];
+  constructor(minIntervalMs, load, countBytes = getResponseBytes) {
+    [this.#minIntervalMs, this.#load, this.#countBytes] = [minIntervalMs, load, countBytes];
     this.discardValue();
+  }
+
+  get #intervalMs() {
+    return Math.max(this.#minIntervalMs, this.#countBytes(this.value) / MAX_POLLED_BYTES_PER_MS);
   }
 
   /** `null` until the first response. */

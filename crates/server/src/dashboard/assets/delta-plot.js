@@ -1,12 +1,14 @@
 // Each site's largest delta against its token count, on logarithmic axes, with the outliers named.
 
 import { createLogAxis } from "./axes.js";
-import { createNote, createRule, createSvgElement, createSvgText, getLinkAttributes, replaceContent } from "./dom.js";
+import { createNote, createRule, createSvgElement, createSvgText, getLinkAttributes } from "./dom.js";
+import { limitItems, replaceContent } from "./dom.js";
 import { formatCount, formatMagnitude, formatPlural, shortenName } from "./format.js";
 
 const AREA = { left: 44, right: 404, top: 8, bottom: 274 };
 const VIEW_BOX = "0 0 420 310";
 const MAX_LABEL_COUNT = 8;
+const MAX_POINT_COUNT = 1000;
 
 export function renderDeltaPlot(state) {
   const { median_delta: median, outlier_factor: outlierFactor } = state.shownRound;
@@ -45,6 +47,7 @@ export function renderDeltaPlot(state) {
     );
   };
   const outliers = sites.filter((site) => site.is_outlier);
+  const shownSites = limitItems(sites, MAX_POINT_COUNT, (it) => it.is_outlier || it.name === state.selection.site);
   const plot = createSvgElement(
     "svg",
     { viewBox: VIEW_BOX, role: "img", "aria-label": "Each site's largest delta against its tokens" },
@@ -52,7 +55,7 @@ export function renderDeltaPlot(state) {
     yAxis.ticks.map((tick) => createSvgText(AREA.left - 8, yAxis.project(tick) + 4, "end", tick.toExponential(0))),
     xAxis.ticks.map((tick) => createSvgText(xAxis.project(tick), AREA.bottom + 16, "middle", formatCount(tick))),
     createSvgText((AREA.left + AREA.right) / 2, AREA.bottom + 32, "middle", "tokens"),
-    sites.map(createPoint),
+    shownSites.map(createPoint),
     median === null ? [] : createRule(AREA, yAxis.project(median), "median"),
     outliers.slice(0, MAX_LABEL_COUNT).map(createLabel),
   );
@@ -61,6 +64,7 @@ export function renderDeltaPlot(state) {
       ? ""
       : `${formatPlural(outliers.length, "outlier")}: ` +
         `over ${outlierFactor} times above or below the median, ${formatMagnitude(median)}. `;
-  const caption = `Largest absolute delta of each site. ${comparison}Private steps are not compared.`;
+  const subject = shownSites.length < sites.length ? `${shownSites.length} of ${sites.length} sites` : "each site";
+  const caption = `Largest absolute delta of ${subject}. ${comparison}Private steps are not compared.`;
   replaceContent("delta-plot", plot, createNote(caption));
 }

@@ -2,6 +2,8 @@
 
 import { formatFragment } from "./selection.js";
 
+const MAX_ROW_COUNT = 500;
+
 export const findElement = (id) => document.getElementById(id);
 
 function fillElement(element, attributes, children) {
@@ -112,6 +114,20 @@ export function createTable(columns, rows, isSelected = () => false) {
     createElement("thead", {}, header),
     createElement("tbody", {}, rows.map(createRow)),
   );
+}
+
+/** Returns at most `maxCount` of `items` in their order: the ones for which `isRequired` holds, and then the first. */
+export function limitItems(items, maxCount, isRequired) {
+  const shownItems = new Set(items.length > maxCount ? items.filter(isRequired).slice(0, maxCount) : []);
+  for (let index = 0; shownItems.size < maxCount && index < items.length; index++) shownItems.add(items[index]);
+  return items.filter((item) => shownItems.has(item));
+}
+
+/** Like `createTable`, with at most `MAX_ROW_COUNT` rows, which include the selected one, and a note on the others. */
+export function createLimitedTable(columns, rows, isSelected, describeOmitted) {
+  const shownRows = limitItems(rows, MAX_ROW_COUNT, isSelected);
+  const omittedCount = rows.length - shownRows.length;
+  return [createTable(columns, shownRows, isSelected), ...(omittedCount ? [createNote(describeOmitted(omittedCount))] : [])];
 }
 
 export function createBar(fraction) {

@@ -32,7 +32,7 @@ export function renderHistory({ status, records, evaluations, selection }) {
     {
       title: "Sites",
       isNumeric: true,
-      getCell: (record) => new Set(record.contributions.map(({ site }) => site)).size,
+      getCell: (record) => record.site_count,
     },
     {
       title: "Delay",

@@ -13,7 +13,7 @@ import { renderCountdown, renderOverview } from "./overview.js";
 import { renderQuality } from "./quality.js";
 import { formatFragment, readSelection } from "./selection.js";
 import { renderSites } from "./sites.js";
-import { PAGE_LENGTH, discardSources, refreshSources, sources } from "./sources.js";
+import { PAGE_LENGTH, discardSources, getShownSource, refreshSources, sources } from "./sources.js";
 import { judgeMetrics } from "./trends.js";
 import { renderVerdicts } from "./verdicts.js";
 
@@ -36,7 +36,7 @@ function collectState() {
   const selection = readSelection();
   const entries = Object.entries({
     ...sources,
-    shownRound: selection.round === null ? sources.openRound : sources.selectedRound,
+    shownRound: getShownSource(selection),
     evaluations: selection.before ? sources.pageEvaluations : sources.latestEvaluations,
   });
   const quorumFailure = sources.status.value?.ledger_leader === null ? "the ledger has no leader" : null;
@@ -122,7 +122,7 @@ function showPage() {
 async function signIn(token) {
   replaceContent("sign-in-error", "Checking the token…");
   try {
-    await fetchJson("status", token);
+    await fetchJson("status?experts=", token);
   } catch (error) {
     const outageMessage = `The token could not be checked: ${error.message}. Try another node, or run moefed status.`;
     return signOut(DENIAL_MESSAGES[error.status] ?? outageMessage);

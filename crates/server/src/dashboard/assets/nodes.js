@@ -12,10 +12,6 @@ function createStateBadge(node, status) {
 
 export function renderNodes({ status, shownRound, failures }) {
   const round = shownRound?.round ?? status.open_round;
-  const leaders = [...status.gate, ...status.experts.flatMap((expert) => expert.stripes)].map(
-    (stripe) => stripe.leader,
-  );
-  const stripesByLeader = Map.groupBy(leaders, (leader) => leader);
   const getLoadBytes = (node) => new Map(node.shard?.round_chunk_bytes).get(round);
   const maxLoadBytes = findMaximum(status.nodes.map((node) => getLoadBytes(node) ?? 0));
   // A node measures only the rounds whose chunks it retains.
@@ -30,7 +26,7 @@ export function renderNodes({ status, shownRound, failures }) {
       getCell: (node) => (failures.status ? createBadge("absent", "unknown") : createStateBadge(node, status)),
     },
     { title: "Ledger", getCell: getLedgerRole },
-    { title: "Stripes led", isNumeric: true, getCell: (node) => stripesByLeader.get(node.name)?.length ?? 0 },
+    { title: "Stripes led", isNumeric: true, getCell: (node) => node.led_stripe_count },
     { title: "Replicas", isNumeric: true, getCell: (node) => node.stripe_count },
     { title: `Load, round ${round}`, isNumeric: true, getCell: formatLoad },
     { title: "", isSecondary: true, getCell: (node) => createBar(getLoadBytes(node) / maxLoadBytes) },

@@ -75,7 +75,7 @@ export function renderOverview(state) {
   const figures = {
     "Latest version": status?.version,
     "Experts used":
-      shownRound && `${shownRound.experts.filter((shares) => shares.length).length} / ${shownRound.experts.length}`,
+      shownRound && `${shownRound.expert_site_counts.filter(Boolean).length} / ${shownRound.expert_site_counts.length}`,
     Acknowledged: shownRound && formatBytes(computeSum(shownRound.sites.map((site) => site.encoded_bytes))),
     ...(!isPast && status?.load && listLoadFigures(status.load)),
     "Nodes ready": status && `${status.nodes.filter((node) => node.ready).length} / ${status.nodes.length}`,

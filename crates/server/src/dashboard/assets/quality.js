@@ -2,7 +2,7 @@
 
 import { createLinearAxis, createLogAxis, findRange } from "./axes.js";
 import { createBadge, createLink, createNote, createRule, createSvgElement, createSvgText } from "./dom.js";
-import { createSiteLink, createTable, formatClasses, getLinkAttributes, replaceContent } from "./dom.js";
+import { createLimitedTable, createSiteLink, formatClasses, getLinkAttributes, limitItems, replaceContent } from "./dom.js";
 import { formatCount, formatPlural, formatValue, shortenName } from "./format.js";
 import { listMeans, listMetrics, listReports } from "./reports.js";
 import { MAX_REPORT_AGE } from "./sources.js";
@@ -14,6 +14,7 @@ const VIEW_BOX = `0 0 ${WIDTH} 240`;
 const DIGIT_WIDTH = 7;
 /** With more versions, only the shifted means have points. */
 const MAX_POINT_COUNT = 100;
+const MAX_SERIES_COUNT = 500;
 /** Positive values that differ by more than this factor get a logarithmic axis, so that an outlier flattens no line. */
 const MAX_LINEAR_RATIO = 50;
 
@@ -42,6 +43,7 @@ function describeReporters({ siteCount, joinedCount, leftCount }) {
 
 function createPlot({ metric, worseningSites }, reports, means, best, selection) {
   const seriesBySite = Map.groupBy(reports, (report) => report.site);
+  const shownSeries = limitItems([...seriesBySite], MAX_SERIES_COUNT, ([site]) => worseningSites.has(site));
   const selectedSeries = seriesBySite.get(selection.site) ?? [];
   const xAxis = createVersionAxis(means.map((point) => point.version));
   const yAxis = createValueAxis(reports.map((report) => report.value));
@@ -75,13 +77,13 @@ function createPlot({ metric, worseningSites }, reports, means, best, selection)
       viewBox: VIEW_BOX,
       role: "img",
       "aria-label": `${metric} by version`,
-      style: { "--site-opacity": Math.max(0.06, 1.2 / Math.sqrt(seriesBySite.size)) },
+      style: { "--site-opacity": Math.max(0.06, 1.2 / Math.sqrt(shownSeries.length)) },
     },
     yAxis.ticks.map((tick) => createRule(AREA, yAxis.project(tick), "grid")),
     yAxis.ticks.map((tick) => createSvgText(AREA.left - 10, yAxis.project(tick) + 4, "end", formatValue(tick, 7))),
     xAxis.ticks.map((tick) => createSvgText(xAxis.project(tick), AREA.bottom + 16, "middle", tick)),
     createSvgText((AREA.left + AREA.right) / 2, AREA.bottom + 32, "middle", "version"),
-    [...seriesBySite].map(([site, series]) => {
+    shownSeries.map(([site, series]) => {
       const className = formatClasses("site", { single: series.length === 1, worsening: worseningSites.has(site) });
       return createTarget({ site }, site, createLine(series, className));
     }),
@@ -110,11 +112,12 @@ function renderSiteValues(state, metric, reports, means) {
     { title: "Records", isNumeric: true, isSecondary: true, getCell: (report) => formatCount(report.record_count) },
     { title: "", getCell: ({ site }) => (worseningSites.has(site) ? createBadge("worsening", "getting worse") : "") },
   ];
+  const isSelected = ({ site }) => site === selection.site;
   const note = mean.isShifted ? `, ${describeReporters(mean)}` : "";
   replaceContent("quality-version", `version ${mean.version}, mean ${formatValue(mean.value)}${note}`);
   replaceContent(
     "quality-table",
-    createTable(columns, rows, ({ site }) => site === selection.site),
+    createLimitedTable(columns, rows, isSelected, (count) => `${count} more sites.`),
   );
 }
 

@@ -3,13 +3,14 @@
 import {
   createBadge,
   createElement,
+  createLimitedTable,
   createNote,
   createSiteLink,
-  createTable,
   createWrappedText,
   findElement,
   formatClasses,
   getLinkAttributes,
+  limitItems,
   replaceContent,
 } from "./dom.js";
 import { ABSENT, formatBytes, formatCount, formatMagnitude } from "./format.js";
@@ -27,8 +28,9 @@ export const SITE_STATES = [
   "revoked",
 ];
 const ATTENTION_ORDER = ["refused", "stalled", "deferred", "suspended", "uploading", "accepted", "absent", "revoked"];
-const MAX_ROW_COUNT = 500;
+const MAX_CELL_COUNT = 1000;
 
+const getRank = (site) => (site.is_outlier ? -1 : ATTENTION_ORDER.indexOf(site.state));
 const describeSite = (site) => `${site.name}: ${site.state}${site.is_outlier ? ", outlier" : ""}`;
 
 /** What the site last declared, whichever round is shown. */
@@ -52,12 +54,13 @@ export function renderSites(state) {
     const classes = formatClasses(site.state, flags);
     return createElement("a", { class: classes, title: describeSite(site), ...getLinkAttributes({ site: site.name }) });
   };
-  replaceContent("site-map", shownRound.sites.map(createCell));
-  renderSiteTable(state, [...matchingSites]);
+  const rankedSites = [...matchingSites].sort((left, right) => getRank(left) - getRank(right));
+  const mappedSites = shownRound.sites.length > MAX_CELL_COUNT ? rankedSites : shownRound.sites;
+  replaceContent("site-map", limitItems(mappedSites, MAX_CELL_COUNT, (it) => it.name === selection.site).map(createCell));
+  renderSiteTable(state, rankedSites);
 }
 
 function renderSiteTable(state, sites) {
-  const getRank = (site) => (site.is_outlier ? -1 : ATTENTION_ORDER.indexOf(site.state));
   const formatIfCounted = (format) => (site) => (site.expert_count ? format(site) : ABSENT);
   const privacyBySite = new Map(Object.entries(state.status.site_privacy ?? {}));
   const columns = [
@@ -79,15 +82,13 @@ function renderSiteTable(state, sites) {
     { title: "Largest delta", isNumeric: true, getCell: (site) => formatMagnitude(site.largest_delta) },
     { title: "", getCell: (site) => (site.is_outlier ? createBadge("outlier") : "") },
   ].map((column) => ({ isSecondary: column.isNumeric, ...column }));
-  const rows = sites.toSorted((left, right) => getRank(left) - getRank(right)).slice(0, MAX_ROW_COUNT);
-  const omittedCount = sites.length - rows.length;
+  const isSelected = (site) => site.name === state.selection.site;
   replaceContent(
     "site-table",
     state.shownRound.has_all_sites || !sites.length
       ? []
       : createNote("A round at feature level 1 records neither its refusals nor its absent sites."),
-    createTable(columns, rows, (site) => site.name === state.selection.site),
-    omittedCount ? createNote(`${omittedCount} more sites; use the filter to find one.`) : [],
+    createLimitedTable(columns, sites, isSelected, (count) => `${count} more sites; use the filter to find one.`),
     sites.length ? [] : createNote(state.shownRound.sites.length ? "No site matches." : "No site took part."),
   );
 }

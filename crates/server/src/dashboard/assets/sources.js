@@ -1,6 +1,7 @@
 // The data of the views. Each source is polled by itself, so a request that fails or hangs affects only its own cards.
 
-import { Source, fetchJson } from "./api.js";
+import { Source, fetchJson, getResponseBytes } from "./api.js";
+import { findMaximum } from "./format.js";
 import { readSelection } from "./selection.js";
 
 export const PAGE_LENGTH = 20;
@@ -10,14 +11,16 @@ const POLL_INTERVAL_MS = 1500;
 /** Sites may still report the metrics of this many versions before the latest. */
 export const MAX_REPORT_AGE = 3;
 const MAX_PLOTTED_VERSION_COUNT = 1000;
-const MAX_CACHED_COUNT = 64;
+/** With many sites, the page holds fewer versions. */
+const MAX_PLOTTED_REPORT_COUNT = 100000;
+const MAX_CACHED_COUNT = 96;
 
 /** The responses for published rounds, which never change, least recently used first. */
 const cache = new Map();
 
 const getStatus = () => sources.status.value;
 
-async function fetchRound(round, suffix = "") {
+async function fetchRound(round, suffix = "/summary") {
   const path = `rounds/${round}${suffix}`;
   if (round > getStatus().version) return fetchJson(path);
   const response = cache.get(path) ?? (await fetchJson(path));
@@ -72,13 +75,12 @@ async function fetchVerdicts(site, before, selectedRound) {
   const laterRoundCount = Math.min(openRound - lastRound, settings.max_staleness + 1, PAGE_LENGTH);
   const receipts = await fetchJson(`sites/${encodeURIComponent(site)}/receipts?${range}`);
   const verdicts = new Map(receipts.map((receipt) => [receipt.submission_id, receipt]));
-  for (const { round, contributions, refusals } of await fetchRounds(
-    listRounds(lastRound + laterRoundCount, PAGE_LENGTH + laterRoundCount),
-  )) {
-    for (const { submission_id: id, committed_at_ms: timeMs } of contributions) {
+  const rounds = listRounds(lastRound + laterRoundCount, PAGE_LENGTH + laterRoundCount);
+  for (const { round, commits, refusals } of await fetchRounds(rounds, `/summary?site=${encodeURIComponent(site)}`)) {
+    for (const { submission_id: id, committed_at_ms: timeMs } of commits) {
       if (verdicts.has(id)) verdicts.get(id).timeMs = timeMs;
     }
-    for (const refusal of new Map(Object.entries(refusals ?? {})).get(site) ?? []) {
+    for (const refusal of refusals) {
       verdicts.set(refusal.submission_id, { ...refusal, status: "refused", round, timeMs: refusal.refused_at_ms });
     }
   }
@@ -93,7 +95,27 @@ async function fetchEvaluations(source, before) {
   const page = await fetchJson(`evaluations?all_sites=true&${range}`);
   const finalVersions = previous.versions.filter(({ version }) => version < previous.firstOpenVersion);
   const versions = [...finalVersions, ...page.versions].slice(-MAX_PLOTTED_VERSION_COUNT);
-  return { versions, best: page.best, firstOpenVersion };
+  let reportCount = 0;
+  const hasRoom = ({ sites }) => (reportCount += Object.keys(sites).length) <= MAX_PLOTTED_REPORT_COUNT;
+  const firstIndex = versions.findLastIndex((version) => !hasRoom(version)) + 1;
+  return { versions: versions.slice(firstIndex), best: page.best, firstOpenVersion, byteCount: getResponseBytes(page) };
+}
+
+/** Returns the selected expert, or else the one with the most tokens in `activity`. */
+export function findShownExpert(selection, activity) {
+  const tokenCounts = activity?.expert_token_counts;
+  return selection.expert ?? tokenCounts?.indexOf(findMaximum(tokenCounts)) ?? null;
+}
+
+export const getShownSource = ({ round }) => (round === null ? sources.openRound : sources.selectedRound);
+
+/** The expert whose stripes the latest request for the status has selected. */
+let statusExpert = null;
+
+function fetchStatus() {
+  const selection = readSelection();
+  statusExpert = findShownExpert(selection, getShownSource(selection).value);
+  return fetchJson(`status?experts=${statusExpert ?? ""}`);
 }
 
 /** The open round of a finished study never begins, so its last round is shown instead. */
@@ -101,19 +123,21 @@ export const getCurrentRound = (status) => status?.final_version || status?.open
 
 export const getLastPageRound = (before) => Math.max(1, Math.min(getStatus().open_round, (before ?? Infinity) - 1));
 
-const createSource = (load) => new Source(POLL_INTERVAL_MS, load);
+const createSource = (load, countBytes) => new Source(POLL_INTERVAL_MS, load, countBytes);
+const getPageBytes = (evaluations) => evaluations?.byteCount ?? 0;
 
 export const sources = {
-  status: createSource(() => fetchJson("status")),
+  status: createSource(fetchStatus),
   openRound: createSource(() => fetchRound(getCurrentRound(getStatus()), "/activity")),
   selectedRound: createSource((round) => (round === null ? null : fetchRound(round, "/activity"))),
   recentRounds: createSource(() =>
     fetchRounds(listRounds(getStatus().open_round - 1, MISSED_ROUND_COUNT), "/activity"),
   ),
+  shares: createSource((round, expert) => (round && expert !== null ? fetchRound(round, `/experts/${expert}`) : null)),
   records: createSource(fetchRecords),
   verdicts: createSource(fetchVerdicts),
-  latestEvaluations: createSource(() => fetchEvaluations(sources.latestEvaluations, null)),
-  pageEvaluations: createSource((before) => before && fetchEvaluations(sources.pageEvaluations, before)),
+  latestEvaluations: createSource(() => fetchEvaluations(sources.latestEvaluations, null), getPageBytes),
+  pageEvaluations: createSource((before) => before && fetchEvaluations(sources.pageEvaluations, before), getPageBytes),
 };
 
 /** The study and the restores to which `cache` and the sources' values belong. */
@@ -128,9 +152,15 @@ const lineageSource = createSource(async () => {
 });
 
 /** Starts the requests that are due. Returns a promise for each source, as `Source.refreshValue` does. */
-export function refreshSources({ round, site, before }) {
-  const verdicts = [site, before, round];
-  const parameters = { selectedRound: [round], records: [before], verdicts, pageEvaluations: [before] };
+export function refreshSources(selection) {
+  const [{ round, site, before }, activity] = [selection, getShownSource(selection).value];
+  const expert = findShownExpert(selection, activity);
+  const [verdicts, shares] = [
+    [site, before, round],
+    [activity?.round, expert],
+  ];
+  const parameters = { selectedRound: [round], shares, records: [before], verdicts, pageEvaluations: [before] };
+  if (expert !== null && expert !== statusExpert) sources.status.expireValue();
   if (sources.openRound.value?.round < getCurrentRound(getStatus())) sources.openRound.expireValue();
   const names = getStatus() ? Object.keys(sources) : ["status"];
   if (getStatus()) lineageSource.refreshValue();
