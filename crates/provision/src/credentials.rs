@@ -104,7 +104,7 @@ impl LockedDeployment {
         let Some(mode) = self.read_privacy_mode(name)?.filter(|mode| *mode != PrivacyMode::Differential) else {
             return Ok(());
         };
-        let declared_mode = client.get_status().await?.site_privacy.get(name).map(|declared| declared.mode);
+        let declared_mode = client.get_status_summary().await?.site_privacy.get(name).map(|declared| declared.mode);
         self.set_privacy_mode(&[name.into()], declared_mode.filter(|declared_mode| *declared_mode < mode))
     }
 

@@ -127,7 +127,7 @@ impl LocalCluster {
         let deadline = tokio::time::Instant::now() + self.timeout;
         self.watch_nodes(async {
             loop {
-                let status = admin.get_status().await?;
+                let status = admin.get_status_summary().await?;
                 let Some(node) = status.nodes.iter().find(|node| !node.ready) else { return Ok(()) };
                 if tokio::time::Instant::now() >= deadline {
                     bail!("node {} is not ready after {:?}. {}", node.name, self.timeout, status.problems.join(" "));

@@ -103,16 +103,25 @@ impl Admin {
     }
 
     /// Succeeds if any node answers, with or without a quorum. A node that sees no leader may be the one that is cut
-    /// off, and one without experts may have an empty disk. The others are then asked too, for the most complete answer.
+    /// off, and one without stripes may have an empty disk. The others are then asked too, for the most complete answer.
     pub async fn get_status(&self) -> Result<ClusterStatus> {
-        let (connection, request) = (self.get_operator()?, Request::get("/v1/status".into()));
+        self.fetch_status("/v1/status").await
+    }
+
+    /// Like [`Self::get_status`], but it may lack the experts, whose stripes take 62 bytes each.
+    pub async fn get_status_summary(&self) -> Result<ClusterStatus> {
+        self.fetch_status("/v1/status?experts=").await
+    }
+
+    async fn fetch_status(&self, path: &str) -> Result<ClusterStatus> {
+        let (connection, request) = (self.get_operator()?, Request::get(path.into()));
         let rank_status = |status: &ClusterStatus| {
             let reachable_count = status.nodes.iter().filter(|node| node.is_reachable).count();
-            (status.ledger_leader.is_some(), !status.experts.is_empty(), reachable_count)
+            (status.ledger_leader.is_some(), !status.gate.is_empty(), reachable_count)
         };
         let mut best_status: ClusterStatus = parse_json(&request, &connection.send_request(&request).await?)?;
         let mut other_statuses = std::pin::pin!(connection.request_from_all::<ClusterStatus>(&request));
-        while (best_status.ledger_leader.is_none() || best_status.experts.is_empty())
+        while (best_status.ledger_leader.is_none() || best_status.gate.is_empty())
             && let Some(status) = other_statuses.next().await
         {
             if rank_status(&status) > rank_status(&best_status) {
@@ -156,7 +165,7 @@ impl Admin {
         let (closed_at, timeout) = (Instant::now(), self.reader.options.timeout);
         while self.reader.poll_round(Some(round)).await?.version < round {
             if closed_at.elapsed() >= timeout {
-                let cause = self.get_status().await?.problems.join(" ");
+                let cause = self.get_status_summary().await?.problems.join(" ");
                 return Err(ClientError::Unavailable {
                     request: format!("the publication of round {round}"),
                     timeout,

@@ -5,13 +5,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use moefed_client::{ClientError, list_model_stripes};
+use moefed_platform::simulation::run_simulation;
 use moefed_protocol::api::WeightsFormat;
 use moefed_protocol::{ErrorCode, ExpertIndex, StripeIndex, Version};
-use moefed_test_cluster::Fault;
+use moefed_test_cluster::{Fault, TestCluster, get_test_seed};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use crate::workload::{EXPERT_COUNT, STRIPES_PER_EXPERT, publish_round, run_with_cluster, select_experts};
+use crate::workload::{
+    EXPERT_COUNT, STRIPES_PER_EXPERT, build_options, create_layout, import_model, publish_round, run_with_cluster,
+    select_experts,
+};
 
 const STRIPE_COUNT: usize = EXPERT_COUNT as usize * STRIPES_PER_EXPERT + 2;
 
@@ -260,4 +264,22 @@ fn sync_and_export_gives_the_values_of_a_new_site_and_replaces_damaged_files() {
             }
         });
     }
+}
+
+#[test]
+fn sync_of_many_experts_selects_them_by_a_bitmap_and_names_the_hashes_that_it_holds() {
+    run_simulation(get_test_seed(), async |simulation| {
+        let cluster = TestCluster::start_empty(simulation, build_options(create_layout(600, 4), 3)).await;
+        import_model(&cluster).await;
+        let (north, experts) = (cluster.create_site("north"), select_experts((0..600).filter(|index| index % 10 > 0)));
+        let site = north.open().await;
+        site.sync(Some(&experts)).await.unwrap();
+        publish_round(&cluster, [10, 599]).await;
+        let site = north.reopen(site).await;
+        north.link.take_requests();
+        assert_eq!(site.sync(Some(&experts)).await.unwrap().downloaded_experts, [ExpertIndex(599)]);
+        let request = north.link.take_requests().into_iter().find(|request| request.contains("/versions")).unwrap();
+        assert!(request.contains("expert_bitmap=efbffefbff") && request.contains("since=0."), "{request}");
+        cluster.verify_weights(&site, 1, Some(&experts)).await;
+    });
 }

@@ -142,3 +142,31 @@ fn upload_is_stalled_only_60_seconds_after_its_node_crashed_or_restarted() {
         });
     }
 }
+
+#[test]
+fn views_of_a_round_and_of_the_status_have_only_the_selected_site_or_expert() {
+    run_with_cluster(ClusterOptions::default(), async |cluster| {
+        let node = cluster.get_node(0);
+        let read_json = async |path: &str| -> serde_json::Value {
+            node.call_json("operator", &format!("GET /v1/{path}"), ()).await.unwrap()
+        };
+        for (site_index, base_version, experts) in [(0, 0, &[0, 2][..]), (1, 0, &[2]), (1, 9, &[1])] {
+            RawSubmission::new(&cluster, site_index, base_version, experts).submit(&node).await.unwrap();
+        }
+        let activity = read_json("rounds/1/activity").await;
+        assert_eq!(activity["expert_site_counts"].as_array().unwrap()[..3], [1, 0, 2]);
+        assert_eq!(activity["expert_token_counts"].as_array().unwrap()[..3], [5, 0, 10]);
+        assert_eq!(read_json("rounds/1/experts/0").await, serde_json::json!([{"site": "site-0", "token_count": 5}]));
+        for (query, expected_counts) in [("", [0, 0]), ("?site=site-0", [1, 0]), ("?site=site-1", [1, 1])] {
+            let summary = read_json(&format!("rounds/1/summary{query}")).await;
+            assert_eq!(summary["site_count"], 2);
+            assert_eq!(["commits", "refusals"].map(|key| summary[key].as_array().unwrap().len()), expected_counts);
+        }
+        cluster.wait_until_ready().await;
+        let (whole, selected) = (read_json("status").await, read_json("status?experts=2").await);
+        assert_eq!(selected["experts"], serde_json::json!([whole["experts"][2]]));
+        let led_counts =
+            selected["nodes"].as_array().unwrap().iter().map(|it| it["led_stripe_count"].as_u64().unwrap());
+        assert_eq!(led_counts.sum::<u64>(), cluster.layout.get_stripe_count() as u64);
+    });
+}

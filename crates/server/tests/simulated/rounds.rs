@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use moefed_protocol::admin::AdminAction;
 use moefed_protocol::api::{RoundInfo, SubmissionState, VersionManifest};
-use moefed_protocol::{ErrorCode, RefusalReason, Verdict, Version};
+use moefed_protocol::round::compute_version_hash;
+use moefed_protocol::{ErrorCode, ExpertIndex, Hash, RefusalReason, Verdict, Version};
 use moefed_test_cluster::{ClusterOptions, run_with_cluster};
 use tokio::time::sleep;
 
@@ -151,4 +152,33 @@ fn clusters_of_one_and_two_nodes_run_rounds() {
             cluster.run_round().await;
         });
     }
+}
+
+#[test]
+fn manifest_omits_the_groups_whose_hashes_the_caller_proves_to_hold() {
+    run_with_cluster(ClusterOptions::default(), async |cluster| {
+        let node = cluster.get_node(0);
+        let fetch_manifest = async |path: &str| -> VersionManifest {
+            let body = node.call("site-1", &format!("GET /v1/versions/{path}&message_pack=true"), ()).await.unwrap();
+            moefed_record::decode_message(&body).unwrap()
+        };
+        let held = fetch_manifest("0?expert_bitmap=6").await;
+        let held_hashes = Vec::from_iter(held.gate.iter().chain(held.experts.values().flatten()).copied());
+        RawSubmission::new(&cluster, 0, 0, &[0, 2]).submit(&node).await.unwrap();
+        cluster.admin.wait_for_version(cluster.admin.close_round().await.unwrap()).await.unwrap();
+        let whole: VersionManifest = node.call_json("site-1", "GET /v1/versions/1?experts=1,2", ()).await.unwrap();
+
+        let checksum = compute_version_hash(&held_hashes);
+        let difference = fetch_manifest(&format!("1?expert_bitmap=6&since=0.{checksum}")).await;
+        assert!(difference.is_difference && difference.gate == whole.gate);
+        assert_eq!(difference.experts, [(ExpertIndex(2), whole.experts[&ExpertIndex(2)].clone())].into());
+        for since in [format!("0.{}", Hash::default()), format!("7.{checksum}")] {
+            let manifest = fetch_manifest(&format!("1?expert_bitmap=6&since={since}")).await;
+            assert_eq!((manifest.is_difference, &manifest.experts), (false, &whole.experts));
+        }
+        for (query, expected_text) in [("since=0", "VERSION.HASH"), ("expert_bitmap=00000001", "unknown expert 28")] {
+            let reply = node.call("site-1", &format!("GET /v1/versions/1?{query}"), ()).await;
+            assert_error(reply, ErrorCode::InvalidInput, expected_text);
+        }
+    });
 }

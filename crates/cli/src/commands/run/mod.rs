@@ -144,13 +144,13 @@ impl RunCommand {
     /// `exit_timeout`, which starts again at each charge.
     async fn wait_for_evaluations(&self, admin: &Admin, sites: &SiteProcesses) -> Result<()> {
         loop {
-            let status = admin.get_status().await?;
+            let status = admin.get_status_summary().await?;
             if status.site_privacy.values().all(|privacy| privacy.mode != PrivacyMode::Differential) {
                 return wait_for_sites(admin, sites, self.exit_timeout).await;
             }
             let timeout = self.exit_timeout.saturating_add(status.settings.round_duration);
             let wait_for_charge = async {
-                while admin.get_status().await?.site_privacy == status.site_privacy {
+                while admin.get_status_summary().await?.site_privacy == status.site_privacy {
                     tokio::time::sleep(Duration::from_secs(1)).await;
                 }
                 anyhow::Ok(())

@@ -103,7 +103,7 @@ pub async fn follow_rounds(
 }
 
 async fn print_new_problems(admin: &Admin, printed_problems: &mut Vec<String>) -> Result<()> {
-    let previous_problems = std::mem::replace(printed_problems, admin.get_status().await?.problems);
+    let previous_problems = std::mem::replace(printed_problems, admin.get_status_summary().await?.problems);
     for problem in printed_problems.iter().filter(|problem| !previous_problems.contains(problem)) {
         eprintln!("Problem: {problem}");
     }

@@ -188,7 +188,8 @@ impl Admin {
                 if error.get_api_code() == Some(ErrorCode::Released) {
                     tracing::warn!(%version, "leaving out a version that lost its pin or its best mean during the backup");
                 } else {
-                    lost_versions = self.get_status().await.map(|status| status.lost_versions).unwrap_or_default();
+                    lost_versions =
+                        self.get_status_summary().await.map(|status| status.lost_versions).unwrap_or_default();
                     if !lost_versions.contains(&version) {
                         return Err(error);
                     }
