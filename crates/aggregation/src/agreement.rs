@@ -85,7 +85,7 @@ pub async fn collect_round_hashes(plan: &RoundPlan, peers: &Peers) -> Result<Vec
     let mut reports = HashReports::new(plan);
     let poll = |node, stripes, stripes_to_rebuild| async move {
         let (round, placement_epoch) = (plan.round, plan.placement.epoch);
-        let request = HashRequest { round, stripes, stripes_to_rebuild, placement_epoch };
+        let request = HashRequest { round, stripes_to_rebuild, placement_epoch, stripes };
         (node, peers.call_node(node, &REPORT_HASHES, &request).await)
     };
     let mut nodes = BTreeSet::new();

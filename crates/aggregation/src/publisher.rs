@@ -37,14 +37,14 @@ const MAX_CONCURRENT_MERGES: usize = 16;
 #[derive(Serialize, Deserialize)]
 pub struct HashRequest {
     pub round: Version,
-    /// Limits the report to these stripes. A node of release 0.3.1 reports all.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub stripes: Option<Vec<StripeIndex>>,
     /// Stripes whose replicas reported different hashes.
     pub stripes_to_rebuild: BTreeSet<StripeIndex>,
     /// The receiver must have applied this epoch. Under an older one it might be about to release the weights.
     #[serde(default)]
     pub placement_epoch: u64,
+    /// Limits the report to these stripes. A node of release 0.3.1 reports all.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stripes: Option<Vec<StripeIndex>>,
 }
 
 /// The stripes of a round that have been attempted at least once.
