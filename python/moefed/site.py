@@ -52,12 +52,13 @@ os.register_at_fork(after_in_child=_close_native_sites)
 
 
 class Site:
-    """One site's client. It locks the site's state directory until it is closed.
+    """One site's client. It locks its study's part of the state directory until it is closed.
 
     Every call releases the GIL while it waits, and Ctrl-C cancels it.
 
     Args:
         config_path: The site's TOML file.
+        study: The study to take part in. By default MOEFED_STUDY, the file's `study`, or the cluster's default study.
         timeout_seconds: How long a request may make no progress before `UnavailableError`. Not a limit on total time.
         weights_format: "bf16" and "quantized" download a rounded copy, in a half and a tenth of the bytes.
         max_uplink_mbps, max_downlink_mbps: Throttle transfers, to leave bandwidth for other traffic.
@@ -68,6 +69,7 @@ class Site:
         self,
         config_path: str | PathLike[str],
         *,
+        study: str | None = None,
         timeout_seconds: float = 600,
         weights_format: WeightsFormat = "f32",
         max_uplink_mbps: float | None = None,
@@ -77,12 +79,13 @@ class Site:
         self.max_uplink_mbps = max_uplink_mbps = _resolve_link_limit("uplink", max_uplink_mbps)
         max_downlink_mbps = _resolve_link_limit("downlink", max_downlink_mbps)
         self._native_site = _native.Site(
-            config_path, timedelta(seconds=timeout_seconds), weights_format, max_uplink_mbps, max_downlink_mbps
+            config_path, timedelta(seconds=timeout_seconds), weights_format, max_uplink_mbps, max_downlink_mbps, study
         )
         _NATIVE_SITES.add(self._native_site)
         self.weights_format = weights_format
         """The format of a sync that names none. It may be changed between syncs."""
         self.name = self._native_site.get_name()
+        self.study = self._native_site.get_study()
         self.privacy_mode = self._native_site.get_privacy_mode()
         """The kit's mode: "differential", "consortium" or "public"."""
         self.state_directory = Path(self._native_site.get_state_directory())

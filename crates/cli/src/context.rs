@@ -17,6 +17,9 @@ pub struct Context {
     /// How long to retry while the cluster is unavailable, such as 500ms, 22.5s or 15m
     #[arg(long, global = true, value_name = "DURATION", value_parser = humantime::parse_duration)]
     pub timeout: Option<Duration>,
+    /// The study that an operator's or a site's command concerns, in place of its configuration's
+    #[arg(long, global = true, value_name = "NAME", env = moefed_client::STUDY_VARIABLE)]
+    pub study: Option<String>,
     /// The format of the log on standard error; MOEFED_LOG sets its level
     #[arg(long, global = true, value_enum, default_value_t, env = "MOEFED_LOG_FORMAT")]
     pub log_format: LogFormat,

@@ -56,6 +56,11 @@ fn parse_and_run_command() -> ExitStatus {
         Err(error) => error.exit(),
     };
     let context = arguments.context;
+    if let Some(study) = &context.study {
+        // Every client and child process of the command reads it there.
+        // SAFETY: no other thread has started yet.
+        unsafe { std::env::set_var(moefed_client::STUDY_VARIABLE, study) };
+    }
     let is_node = matches!(arguments.command, Command::Node(_));
     logging::install_subscriber(context.log_format, arguments.command.get_default_log_filter(), is_node);
     run_command(arguments.command, &context).unwrap_or_else(|error| match is_node {

@@ -25,9 +25,10 @@ pub use admin::{
 };
 pub use enrolment::register_token;
 pub use error::{ClientError, Result};
-pub use options::{ClientOptions, Event, Observer};
+pub use options::{ClientOptions, Event, Observer, STUDY_VARIABLE};
 pub use package_client::PackageClient;
 pub use privacy::{
+    BudgetReply, BudgetRequest, BudgetService, BudgetState, BudgetSummary, ChargeCommit, LocalBudget, LogEntry, Release, exclude_patients, read_budget_summary,
     Charge, ChargeKind, ChargeTerms, ExpertSummary, Floors, NoisySumBuilder, PrivacyLog, PrivacyLogEntry,
     PrivacyLogSummary, PrivacySettings, RecordCount, RecordCounts, ReportLogEntry, Withheld, check_exact_release,
     compute_max_norm, read_max_epsilon, read_privacy_log,

@@ -6,6 +6,19 @@ use std::time::Duration;
 use moefed_protocol::api::WeightsFormat;
 use moefed_protocol::{Hash, Manifest, Receipt, StripeIndex, SubmissionId, Version};
 
+use crate::{ClientError, Result};
+
+/// The environment variable that names the study of a site's or an operator's configuration file.
+pub const STUDY_VARIABLE: &str = "MOEFED_STUDY";
+
+/// Replaces a file's `study` by `argument` or, without one, by [`STUDY_VARIABLE`] if that is set and not empty.
+pub(crate) fn select_study(study: &mut Option<String>, argument: Option<String>) -> Result<()> {
+    let variable = std::env::var_os(STUDY_VARIABLE).filter(|name| !name.is_empty());
+    *study = argument.or(variable.map(|name| name.to_string_lossy().into())).or(study.take());
+    let validate = |name: &String| moefed_protocol::limits::validate_name("study", name);
+    study.iter().try_for_each(validate).map_err(|error| ClientError::InvalidInput(error.message))
+}
+
 #[derive(Clone)]
 pub struct ClientOptions {
     /// A call fails once one of its requests has made no progress for this long. It does not limit the total time.

@@ -10,6 +10,9 @@ use crate::agent_config::AgentConfig;
 use crate::privacy::PrivacyConfig;
 use crate::{Capacity, Hash, NodeId, NodeSpec};
 
+/// The study that a cluster begins with, and that a configuration without a `study` means.
+pub const DEFAULT_STUDY: &str = "default";
+
 /// The `format` key of a configuration file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(transparent)]
@@ -166,6 +169,8 @@ pub struct SiteConfig {
     pub format: ConfigFormat,
     pub cluster_id: String,
     pub site: String,
+    /// Absent for the default study.
+    pub study: Option<String>,
     pub token: Token,
     /// Holds the spool, the stripe cache and the highest version seen.
     pub state_directory: PathBuf,
@@ -181,6 +186,18 @@ pub struct SiteConfig {
 }
 
 impl SiteConfig {
+    pub fn get_study(&self) -> &str {
+        self.study.as_deref().unwrap_or(DEFAULT_STUDY)
+    }
+
+    /// Returns the directory of the study's own files. The default study's are where every release has them.
+    pub fn get_study_directory(&self) -> PathBuf {
+        match self.get_study() {
+            DEFAULT_STUDY => self.state_directory.clone(),
+            study => self.state_directory.join("studies").join(study),
+        }
+    }
+
     pub fn resolve_paths(&mut self, directory: &Path) {
         self.state_directory = directory.join(&self.state_directory);
         let key_file = self.privacy.key_file.take().unwrap_or_else(|| format!("{}.key", self.site).into());
@@ -195,12 +212,18 @@ impl SiteConfig {
 pub struct AdminConfig {
     pub format: ConfigFormat,
     pub cluster_id: String,
+    /// Absent for the default study.
+    pub study: Option<String>,
     pub operator_token: Option<Token>,
     pub auditor_token: Option<Token>,
     pub connection: ConnectionConfig,
 }
 
 impl AdminConfig {
+    pub fn get_study(&self) -> &str {
+        self.study.as_deref().unwrap_or(DEFAULT_STUDY)
+    }
+
     pub fn resolve_paths(&mut self, directory: &Path) {
         self.connection.resolve_paths(directory);
     }

@@ -324,6 +324,7 @@ impl LockedDeployment {
                 format,
                 cluster_id,
                 site: name.into(),
+                study: None,
                 token,
                 state_directory,
                 connection,
@@ -336,9 +337,9 @@ impl LockedDeployment {
             }
             return write_toml(path, SECRET_COMMENT, &config);
         }
-        let mut config = AdminConfig { format, cluster_id, operator_token: None, auditor_token: None, connection };
+        let mut config = AdminConfig { format, cluster_id, study: None, operator_token: None, auditor_token: None, connection };
         if path.try_exists()? {
-            AdminConfig { operator_token: config.operator_token, auditor_token: config.auditor_token, .. } =
+            AdminConfig { study: config.study, operator_token: config.operator_token, auditor_token: config.auditor_token, .. } =
                 load_config(path)?;
         }
         *(if role == Role::Auditor { &mut config.auditor_token } else { &mut config.operator_token }) = Some(token);

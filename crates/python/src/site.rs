@@ -96,6 +96,7 @@ impl Site {
 #[pymethods]
 impl Site {
     #[new]
+    #[pyo3(signature = (config_path, timeout, weights_format, uplink_mbps, downlink_mbps, study = None))]
     fn connect(
         py: Python<'_>,
         config_path: PathBuf,
@@ -103,6 +104,7 @@ impl Site {
         weights_format: &str,
         uplink_mbps: Option<f64>,
         downlink_mbps: Option<f64>,
+        study: Option<String>,
     ) -> PyResult<Self> {
         let log = Arc::new(ClientLog::default());
         let options = ClientOptions {
@@ -118,7 +120,7 @@ impl Site {
             .enable_all()
             .build()?;
         let absolute_path = std::path::absolute(&config_path)?;
-        let connect = async move { moefed_client::Site::connect(&config_path, options, link_shape).await };
+        let connect = async move { moefed_client::Site::connect_to_study(&config_path, study, options, link_shape).await };
         let site = Call::start(&runtime, log.clone(), connect).wait(py)?;
         Ok(Self {
             state: Mutex::new(Some((runtime, site))),
@@ -171,6 +173,10 @@ impl Site {
 
     fn get_name(&self) -> PyResult<String> {
         Ok(self.get_client()?.get_name().into())
+    }
+
+    fn get_study(&self) -> PyResult<String> {
+        Ok(self.get_client()?.get_study().into())
     }
 
     fn get_state_directory(&self) -> PyResult<PathBuf> {
@@ -313,15 +319,15 @@ impl Site {
         let config_path = self.config_path.clone();
         let call = self.start_call(|site| async move {
             if config_path.is_file() {
-                site.lower_budget(&load_site_config(&config_path)?.privacy);
+                site.lower_budget(&load_site_config(&config_path)?.privacy).await?;
             }
             site.plan_charge(terms, identifiers).await
         });
         Ok(call?.wait(py)?.map(Charge::new))
     }
 
-    fn hold_charges(&self) -> PyResult<()> {
-        self.get_client().map(|site| site.hold_charges())
+    fn hold_charges(&self, py: Python<'_>) -> PyResult<()> {
+        self.start_call(|site| async move { site.hold_charges().await })?.wait(py)
     }
 
     fn release_charges(&self, py: Python<'_>) -> PyResult<()> {
@@ -371,8 +377,8 @@ impl Site {
         self.start_call(|site| async move { site.charge_report(charge, report).await })?.wait(py)
     }
 
-    fn list_charged_reports(&self) -> PyResult<String> {
-        Ok(encode_json(self.get_client()?.list_charged_reports()))
+    fn list_charged_reports(&self, py: Python<'_>) -> PyResult<String> {
+        self.start_call(|site| async move { site.list_charged_reports().await })?.wait(py).map(encode_json)
     }
 
     fn send_charged_reports(&self, py: Python<'_>) -> PyResult<String> {

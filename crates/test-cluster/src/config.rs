@@ -71,6 +71,7 @@ pub fn build_admin_config(connection: ConnectionConfig) -> AdminConfig {
     AdminConfig {
         format: Default::default(),
         cluster_id: CLUSTER_ID.into(),
+        study: None,
         operator_token: Some(build_token(OPERATOR)),
         auditor_token: Some(build_token(AUDITOR)),
         connection,
@@ -82,6 +83,7 @@ pub fn build_site_config(site: &str, connection: ConnectionConfig) -> SiteConfig
         format: Default::default(),
         cluster_id: CLUSTER_ID.into(),
         site: site.into(),
+        study: None,
         token: build_token(site),
         state_directory: "/state".into(),
         connection,

@@ -64,6 +64,7 @@ impl Admin {
 
     fn connect_with_config(mut config: AdminConfig, config_path: &Path, options: ClientOptions) -> Result<Self> {
         config.resolve_paths(config_path.parent().unwrap_or(Path::new("")));
+        crate::options::select_study(&mut config.study, None)?;
         let transport = create_transport(&config.connection, None)?;
         Self::open(config, options, transport)
     }
@@ -71,7 +72,7 @@ impl Admin {
     /// Sends no request.
     pub fn open(config: AdminConfig, options: ClientOptions, transport: Arc<dyn Transport>) -> Result<Self> {
         let connect = |token: &Token| {
-            Connection::new(&config.cluster_id, &config.connection, token, options.clone(), transport.clone())
+            Connection::new(&config.cluster_id, config.get_study(), &config.connection, token, options.clone(), transport.clone())
         };
         let operator = config.operator_token.as_ref().map(connect).transpose()?;
         let auditor = config.auditor_token.as_ref().map(connect).transpose()?;

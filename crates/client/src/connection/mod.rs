@@ -25,7 +25,7 @@ use http::HeaderValue;
 use http::header::{AUTHORIZATION, CONTENT_TYPE};
 use moefed_platform::{HttpsOptions, HttpsTransport, Lane, Link, TransferProgress, Transport, TransportError};
 use moefed_protocol::api::{ClusterInfo, FEATURE_LEVEL_HEADER, LOG_INDEX_HEADER, RESTORED_VERSION_HEADER, RoundInfo};
-use moefed_protocol::config::{ConnectionConfig, Token};
+use moefed_protocol::config::{ConnectionConfig, DEFAULT_STUDY, SiteConfig, Token};
 use moefed_protocol::schedule::{FAILOVER_COUNT_HEADER, LATENESS_HEADER};
 use moefed_protocol::{FeatureLevel, Hash, NodeId, StripeIndex, Version};
 use parking_lot::Mutex;
@@ -59,6 +59,8 @@ struct KnownRound {
 pub(crate) struct Connection {
     pub options: ClientOptions,
     pub cluster_id: String,
+    /// Every request concerns this study.
+    pub study: String,
     pub token_hash: Hash,
     pub cluster_info_writer: OnceLock<ClusterInfoWriter>,
     transport: Arc<dyn Transport>,
@@ -112,13 +114,19 @@ pub(crate) fn create_transport(config: &ConnectionConfig, link: Option<Arc<Link>
 }
 
 impl Connection {
+    pub fn open_for_site(config: &SiteConfig, options: ClientOptions, transport: Arc<dyn Transport>) -> Result<Arc<Self>> {
+        Self::new(&config.cluster_id, config.get_study(), &config.connection, &config.token, options, transport)
+    }
+
     pub fn new(
         cluster_id: &str,
+        study: &str,
         config: &ConnectionConfig,
         token: &Token,
         options: ClientOptions,
         transport: Arc<dyn Transport>,
     ) -> Result<Arc<Self>> {
+        moefed_protocol::limits::validate_name("study", study).map_err(|error| ClientError::InvalidInput(error.message))?;
         let mut authorization = HeaderValue::try_from(format!("Bearer {}", token.0.trim()))
             .map_err(|_| ClientError::InvalidInput("the token contains a control character".into()))?;
         authorization.set_sensitive(true);
@@ -130,6 +138,7 @@ impl Connection {
         Ok(Arc::new(Self {
             options,
             cluster_id: cluster_id.into(),
+            study: study.into(),
             transport,
             authorization,
             token_hash: token.compute_hash(),
@@ -278,7 +287,10 @@ impl Connection {
         let sent_index = if request.sends_log_index { self.log_index.load(Ordering::Relaxed) } else { 0 };
         let mut builder = http::Request::builder()
             .method(request.method.clone())
-            .uri(format!("https://{address}{}", request.path))
+            .uri(match request.path.strip_prefix("/v1/").filter(|_| self.study != DEFAULT_STUDY) {
+                Some(path) => format!("https://{address}/v1/studies/{}/{path}", self.study),
+                None => format!("https://{address}{}", request.path),
+            })
             .header(AUTHORIZATION, self.authorization.clone())
             .header(LOG_INDEX_HEADER, sent_index)
             .header(FEATURE_LEVEL_HEADER, u32::from(FeatureLevel::LATEST))

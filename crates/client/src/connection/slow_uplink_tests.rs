@@ -56,7 +56,7 @@ async fn upload_chunk(transport: BufferingTransport) -> (Result<u64>, usize) {
     let addresses = vec!["first:1".into(), "second:1".into()];
     let config = ConnectionConfig { addresses, ca_file: None, connect_to_nodes: false };
     let options = ClientOptions { timeout: Duration::from_secs(60), ..Default::default() };
-    let connection = Connection::new("test", &config, &token, options, transport.clone()).unwrap();
+    let connection = Connection::new("test", "default", &config, &token, options, transport.clone()).unwrap();
     let request = Request::put("/chunk".into(), vec![0; CHUNK_BYTES as usize].into()).with_stripe(StripeIndex(0));
     let upload = async |()| connection.send_request(&request).await.map(|_| CHUNK_BYTES);
     let result = connection.run_transfers(Direction::Upload, vec![((), CHUNK_BYTES)], upload).await;

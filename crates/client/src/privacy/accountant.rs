@@ -21,8 +21,13 @@ pub(super) fn compute_budget(epsilon: f64, delta: f64) -> Cost {
 }
 
 /// Returns the smallest epsilon for which `cost` is (epsilon, `delta`)-differentially private.
-pub(super) fn compute_epsilon(cost: Cost, delta: f64) -> f64 {
+fn compute_epsilon(cost: Cost, delta: f64) -> f64 {
     if cost == 0 { 0.0 } else { find_boundary(|epsilon| compute_delta(epsilon, compute_mu(cost)) > delta).1 }
+}
+
+/// Like [`compute_epsilon`], rounded up to four decimals.
+pub(super) fn convert_to_epsilon(cost: Cost, delta: f64) -> f64 {
+    (compute_epsilon(cost, delta) * 1e4).ceil() / 1e4
 }
 
 fn compute_delta(epsilon: f64, mu: f64) -> f64 {

@@ -1,15 +1,16 @@
-//! The public schedule of a site's private steps and evaluations, and what each costs a patient.
+//! The public schedule of a study's private steps and evaluations, and what each costs a patient.
 //!
 //! Invariants:
 //! - Nothing here depends on the patients, except through noisy results.
 //! - A patient's cost depends only on the schedule and on that patient's own remaining budget, and never exceeds it.
-//! - A patient with more left before a charge has at least as much left after it. So nobody has spent more than a
-//!   patient who was in every charge.
+//! - A patient with more left before a charge has at least as much left after it. So nobody has spent more in a
+//!   study than a patient who was in all of its charges and in no others.
 
 use moefed_protocol::Version;
 use serde::{Deserialize, Serialize};
 
 use super::accountant::Cost;
+use crate::{ClientError, Result};
 
 pub const CAMPAIGN_STEP_COUNT: u32 = 40;
 /// A campaign's share of the budget buys this many units of training, or as many evaluations.
@@ -19,18 +20,20 @@ const FIRST_STEP_UNITS: u32 = 5;
 /// The cost of a first step up to release 0.3.1.
 const BASE_FIRST_STEP_UNITS: u32 = 3;
 /// A small site may spend up to this multiple on its first step, to measure which experts it uses.
-const MAX_FIRST_STEP_FACTOR: u32 = 3;
+pub(super) const MAX_FIRST_STEP_FACTOR: u32 = 3;
 const CAMPAIGN_INTERVAL_MS: u64 = 90 * 24 * 3_600_000;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ChargeKind {
     Step,
     Evaluation,
+    /// Outside any campaign. It costs `budget_share` of the whole budget, or what the patient has left.
+    Statistics,
 }
 
 /// The cluster controls these values. They decide when a budget is spent, and never its size.
-#[derive(Clone, Copy, Debug, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ChargeTerms {
     pub kind: ChargeKind,
@@ -41,11 +44,20 @@ pub struct ChargeTerms {
     pub period_ms: u64,
 }
 
+impl ChargeTerms {
+    pub(super) fn validate(&self) -> Result<()> {
+        if (0.001..=1.0).contains(&self.budget_share) {
+            return Ok(());
+        }
+        Err(ClientError::InvalidInput(format!("budget_share is {}, expected 0.001 to 1", self.budget_share)))
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Campaign {
     id: (Version, u32),
     started_at_ms: u64,
-    /// Whether the site has had an earlier one.
+    /// Whether the site has had an earlier one, or another study has charged its patients.
     pub has_predecessor: bool,
     pub step_count: u32,
     evaluation_count: u32,
@@ -56,6 +68,9 @@ pub struct Campaign {
     /// What the first step cost beyond `BASE_FIRST_STEP_UNITS`.
     #[serde(default)]
     extra_census_units: u32,
+    /// That of the latest charge, or 0 if a release up to 0.3.1 made it.
+    #[serde(default)]
+    budget_share: f64,
 }
 
 impl Campaign {
@@ -69,19 +84,54 @@ impl Campaign {
         assert!(self.step_count == 1 && !is_enlarged && (1..=MAX_FIRST_STEP_FACTOR).contains(&factor));
         self.extra_census_units = factor * FIRST_STEP_UNITS - BASE_FIRST_STEP_UNITS;
     }
+
+    /// Returns the rule of the step or evaluation after the first `charge_count`, if the campaign has one.
+    fn get_rule(&self, kind: ChargeKind, charge_count: u32, budget: Cost) -> Option<CostRule> {
+        let first_units = f64::from(BASE_FIRST_STEP_UNITS + self.extra_census_units);
+        let later_units = (f64::from(UNIT_COUNT) - first_units) / f64::from(CAMPAIGN_STEP_COUNT - 1);
+        let (spent_units, units) = match (kind, charge_count) {
+            (ChargeKind::Step, 0) => (0.0, first_units),
+            (ChargeKind::Step, ..CAMPAIGN_STEP_COUNT) => {
+                (first_units + f64::from(charge_count - 1) * later_units, later_units)
+            }
+            (ChargeKind::Evaluation, ..UNIT_COUNT) => (f64::from(charge_count), 1.0),
+            _ => return None,
+        };
+        let [spent_share, share] = [spent_units, units].map(|it| self.budget_share * it / f64::from(UNIT_COUNT));
+        Some(CostRule::new(budget, share, Some(share / (1.0 - spent_share))))
+    }
+
+    /// Returns the rules of the next step and the next evaluation, if the terms stay the same.
+    pub(super) fn list_next_rules(&self, budget: Cost) -> Vec<CostRule> {
+        let counts = [(ChargeKind::Step, self.step_count), (ChargeKind::Evaluation, self.evaluation_count)];
+        counts.into_iter().filter_map(|(kind, count)| self.get_rule(kind, count, budget)).collect()
+    }
 }
 
-/// What one step or evaluation costs.
+/// What one charge costs.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct CostRule {
     /// The cost of a patient who had spent nothing before the campaign.
     pub max_cost: Cost,
-    share_of_remainder: f64,
+    /// `None` if every patient who can pays `max_cost`.
+    share_of_remainder: Option<f64>,
 }
 
 impl CostRule {
+    fn new(budget: Cost, share: f64, share_of_remainder: Option<f64>) -> Self {
+        Self { max_cost: ((budget as f64 * share) as Cost).max(1), share_of_remainder }
+    }
+
     pub fn compute_cost(&self, remaining_budget: Cost) -> Cost {
-        ((remaining_budget as f64 * self.share_of_remainder) as Cost).min(remaining_budget).min(self.max_cost)
+        let cost = self.share_of_remainder.map_or(Cost::MAX, |share| (remaining_budget as f64 * share) as Cost);
+        cost.min(remaining_budget).min(self.max_cost)
+    }
+
+    /// Returns a cost such that a patient with k >= 1 times `remaining_budget` pays at most k times as much.
+    pub fn compute_scalable_cost(&self, remaining_budget: Cost) -> Cost {
+        // The factor covers the rounding of both products, and the sum that of the conversion.
+        let round_up = |share| (remaining_budget as f64 * share * (1.0 + 4.0 * f64::EPSILON)) as Cost + 1;
+        self.share_of_remainder.map_or(self.max_cost, round_up).min(remaining_budget)
     }
 }
 
@@ -99,7 +149,8 @@ pub(super) fn advance_campaign(
         has_predecessor: current.is_some_and(|it| it.has_predecessor || it.step_count > 0),
         ..Campaign::default()
     });
-    let (spent_units, units) = match terms.kind {
+    campaign.budget_share = terms.budget_share;
+    let charge_count = match terms.kind {
         ChargeKind::Step => {
             // A site that restarts after a refusal must not pay for the same round again.
             let is_repeated =
@@ -111,23 +162,15 @@ pub(super) fn advance_campaign(
             if campaign.step_count == 1 {
                 campaign.set_first_step_factor(1);
             }
-            let first_units = f64::from(BASE_FIRST_STEP_UNITS + campaign.extra_census_units);
-            let later_units = (f64::from(UNIT_COUNT) - first_units) / f64::from(CAMPAIGN_STEP_COUNT - 1);
-            match campaign.step_count {
-                1 => (0.0, first_units),
-                count @ ..=CAMPAIGN_STEP_COUNT => (first_units + f64::from(count - 2) * later_units, later_units),
-                _ => return None,
-            }
+            campaign.step_count
         }
-        ChargeKind::Evaluation if campaign.evaluation_count >= UNIT_COUNT => return None,
         ChargeKind::Evaluation => {
             campaign.evaluation_count += 1;
-            (f64::from(campaign.evaluation_count - 1), 1.0)
+            campaign.evaluation_count
         }
+        ChargeKind::Statistics => return Some((campaign, CostRule::new(budget, terms.budget_share, None))),
     };
-    let [spent_share, share] = [spent_units, units].map(|it| terms.budget_share * it / f64::from(UNIT_COUNT));
-    let max_cost = ((budget as f64 * share) as Cost).max(1);
-    Some((campaign, CostRule { max_cost, share_of_remainder: share / (1.0 - spent_share) }))
+    campaign.get_rule(terms.kind, charge_count - 1, budget).map(|rule| (campaign, rule))
 }
 
 #[cfg(test)]

@@ -1,4 +1,4 @@
-//! The site's log of what it sent and what it withheld. It holds counts, and no identifier of a record.
+//! The site's log of what it sent and what it withheld, in all studies. It holds counts, and no identifier of a record.
 //!
 //! An entry is one line of JSON, and is durable before any of its deltas is sent. A line that a crash cut short
 //! therefore describes nothing that left the site, and is skipped. When the file exceeds its limit, one atomic write
@@ -11,7 +11,7 @@ use std::path::Path;
 use moefed_platform::file_system::get_parent_directory;
 use moefed_platform::process::get_unix_millis;
 use moefed_platform::{FileSystem, OpenMode};
-use moefed_protocol::config::SiteConfig;
+use moefed_protocol::config::{DEFAULT_STUDY, SiteConfig};
 use moefed_protocol::evaluation::MetricReport;
 use moefed_protocol::privacy::{PrivacyConfig, PrivacyFloors, PrivacyMode};
 use moefed_protocol::{ExpertIndex, SubmissionId, TokenCounts, Version};
@@ -21,7 +21,7 @@ use super::floors::{RecordCounts, Withheld};
 use crate::site::state_directory::ignore_missing;
 use crate::{ClientError, Result};
 
-pub(crate) const LOG_FILE: &str = "privacy-log.jsonl";
+pub(super) const LOG_FILE: &str = "privacy-log.jsonl";
 pub(crate) const LOG_FORMAT: u32 = 1;
 const MAX_LOG_BYTES: u64 = 128 << 20;
 /// Two lines of one submission that are further apart are listed separately.
@@ -50,6 +50,8 @@ impl PrivacyLog {
         let mut recent_entries = self.entries.iter_mut().rev().take(MAX_INTERLEAVED_ENTRY_COUNT);
         match recent_entries.find(|earlier| entry.nonce.is_some() && earlier.nonce == entry.nonce) {
             Some(earlier) if earlier.submission_id.is_none() => earlier.submission_id = entry.submission_id,
+            // A retry, which another study's line has separated from the first attempt.
+            Some(earlier) if earlier.submission_id == entry.submission_id => {}
             _ => self.entries.push(entry),
         }
     }
@@ -105,6 +107,8 @@ impl PrivacyLogSummary {
 pub struct PrivacyLogEntry {
     pub unix_ms: u64,
     pub format: u32,
+    #[serde(default = "get_default_study")]
+    pub study: String,
     /// `None` in the entries of release 0.2.0.
     pub mode: Option<PrivacyMode>,
     /// For a result with noise, the most that any patient can have spent with it.
@@ -129,6 +133,8 @@ pub struct PrivacyLogEntry {
 pub struct ReportLogEntry {
     pub unix_ms: u64,
     pub format: u32,
+    #[serde(default = "get_default_study")]
+    pub study: String,
     pub mode: Option<PrivacyMode>,
     /// For a result with noise, the most that any patient can have spent with it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -139,6 +145,43 @@ pub struct ReportLogEntry {
     pub routing: Vec<f32>,
     pub min_records: u32,
     pub is_sent: bool,
+}
+
+/// Entries of releases up to 0.3.1 name no study.
+fn get_default_study() -> String {
+    DEFAULT_STUDY.into()
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum LogEntry {
+    Submission(PrivacyLogEntry),
+    Report(ReportLogEntry),
+}
+
+impl From<PrivacyLogEntry> for LogEntry {
+    fn from(entry: PrivacyLogEntry) -> Self {
+        Self::Submission(entry)
+    }
+}
+
+impl From<ReportLogEntry> for LogEntry {
+    fn from(entry: ReportLogEntry) -> Self {
+        Self::Report(entry)
+    }
+}
+
+impl LogEntry {
+    pub(super) fn set_origin(&mut self, study_name: &str, privacy_mode: PrivacyMode) {
+        let (Self::Submission(PrivacyLogEntry { study, mode, .. }) | Self::Report(ReportLogEntry { study, mode, .. })) = self;
+        (*study, *mode) = (study_name.into(), Some(privacy_mode));
+    }
+
+    fn format_line(&self) -> serde_json::Result<String> {
+        match self {
+            Self::Submission(entry) => serde_json::to_string(entry),
+            Self::Report(entry) => serde_json::to_string(entry),
+        }
+    }
 }
 
 impl PrivacyLogEntry {
@@ -154,6 +197,7 @@ impl PrivacyLogEntry {
         Self {
             unix_ms: get_unix_millis(),
             format: LOG_FORMAT,
+            study: String::new(),
             mode: Some(config.get_mode()),
             max_epsilon: None,
             base_version,
@@ -168,12 +212,12 @@ impl PrivacyLogEntry {
 }
 
 /// A retry, which differs from the last entry only in its time, is not appended.
-pub(crate) fn append_entry(file_system: &dyn FileSystem, path: &Path, entry: &impl Serialize) -> io::Result<()> {
+pub(super) fn append_entry(file_system: &dyn FileSystem, path: &Path, entry: &LogEntry) -> io::Result<()> {
     let file = match file_system.open(path, OpenMode::Existing) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => file_system.open(path, OpenMode::Create)?,
         result => result?,
     };
-    let (line, length) = (serde_json::to_string(entry)? + "\n", file.get_length()?);
+    let (line, length) = (entry.format_line()? + "\n", file.get_length()?);
     if length == 0 {
         file_system.sync_directory(get_parent_directory(path))?;
     }
@@ -188,8 +232,8 @@ pub(crate) fn append_entry(file_system: &dyn FileSystem, path: &Path, entry: &im
     if length > MAX_LOG_BYTES { summarize_older_half(file_system, path) } else { Ok(()) }
 }
 
-/// Returns whether the end of the log durably lists `report` as sent.
-pub(crate) fn has_sent_report(file_system: &dyn FileSystem, path: &Path, report: &MetricReport) -> io::Result<bool> {
+/// Returns whether the end of the log durably lists `report` as sent in `study`.
+pub(super) fn has_sent_report(file_system: &dyn FileSystem, path: &Path, study: &str, report: &MetricReport) -> io::Result<bool> {
     let Some(file) = ignore_missing(file_system.open(path, OpenMode::Existing))? else { return Ok(false) };
     file.sync()?;
     let length = file.get_length()?;
@@ -197,7 +241,7 @@ pub(crate) fn has_sent_report(file_system: &dyn FileSystem, path: &Path, report:
     file.read_exact_at(&mut tail, length.saturating_sub(MAX_REPORT_SEARCH_BYTES))?;
     // Parsing may change the last bit of a mean, so the text is compared.
     let report_text = serde_json::to_string(report)?;
-    let is_sent = |line| serde_json::from_str(line).is_ok_and(|entry: ReportLogEntry| entry.is_sent);
+    let is_sent = |line| serde_json::from_str(line).is_ok_and(|entry: ReportLogEntry| entry.is_sent && entry.study == study);
     Ok(String::from_utf8_lossy(&tail).lines().any(|line| line.contains(&report_text) && is_sent(line)))
 }
 

@@ -86,7 +86,7 @@ pub struct CheckReport {
 /// Checks every address that the site may use, on the real network.
 pub async fn check_site(config: &SiteConfig, options: ClientOptions, link_shape: LinkShape) -> Result<CheckReport> {
     let transport = create_transport(&config.connection, Some(Link::new(link_shape)))?;
-    let connection = Connection::new(&config.cluster_id, &config.connection, &config.token, options, transport)?;
+    let connection = Connection::open_for_site(config, options, transport)?;
     let site_config = config.clone();
     let check_state_directory = move || {
         check_file_system(&OsFileSystem, &site_config.state_directory)?;

@@ -18,8 +18,13 @@ impl Site {
         &self.config.site
     }
 
+    pub fn get_study(&self) -> &str {
+        self.config.get_study()
+    }
+
+    /// Returns the study's part of the kit's `state_directory`.
     pub fn get_state_directory(&self) -> &Path {
-        &self.config.state_directory
+        self.directory.get_path()
     }
 
     /// Returns the latest version, which is never older than one that this site has seen, and the open round.
@@ -199,8 +204,8 @@ impl Site {
         self.submitter.maintain_spool().await
     }
 
-    /// Has the cluster witness the record of the patients' budgets, without held charges. It must precede a round's
-    /// first charge.
+    /// Has the cluster witness the record of the patients' budgets, without held charges, and reserves a part of
+    /// them. It must precede a round's first pass.
     pub async fn witness_charges(&self) -> Result<MergedNoise> {
         match self.submitter.witness_charges().await {
             // The study is read-only. No charge is planned, and none can be committed while the record is unwitnessed.

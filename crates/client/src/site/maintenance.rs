@@ -76,7 +76,7 @@ impl Submitter {
             // The commit may have succeeded and its reply been lost.
             None => is_round_closing || round.has_lost_chunks || round.version > base_version,
         };
-        if !must_query || self.budgets.lock().is_held(id) {
+        if !must_query || self.is_held(id).await? {
             return Ok(());
         }
         self.check_charge(submission).await?;

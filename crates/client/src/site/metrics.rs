@@ -22,6 +22,7 @@ impl Site {
         let entry = ReportLogEntry {
             unix_ms: get_unix_millis(),
             format: LOG_FORMAT,
+            study: String::new(),
             mode,
             max_epsilon: None,
             report,
@@ -41,13 +42,15 @@ impl Site {
             (self.config.privacy.get_floors().min_records, None)
         } else {
             self.require_witness().await?;
-            (0, Some(self.submitter.budgets.lock().compute_max_epsilon()))
+            // The budget service sets the value.
+            (0, Some(0.0))
         };
         let (version, record_count) = (report.version, report.record_count);
         let is_sent = measured_count.unwrap_or(0) >= min_records;
         let entry = ReportLogEntry {
             unix_ms: get_unix_millis(),
             format: LOG_FORMAT,
+            study: String::new(),
             mode: Some(self.config.privacy.get_mode()),
             max_epsilon,
             report: MetricReport {

@@ -5,25 +5,24 @@
 //! Metrics have no receipt that would show whether they were sent, so they are logged after their charge.
 //! Under a hold, the log and the charge wait for the release.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use moefed_platform::process::{get_unix_millis, run_blocking};
-use moefed_protocol::evaluation::{MetricReport, ReportStatus, check_metric_count};
+use moefed_platform::process::run_blocking;
+use moefed_protocol::evaluation::{MetricReport, ReportStatus};
 use moefed_protocol::privacy::{DeclaredNoise, NoisySum, PrivacyConfig};
 use moefed_protocol::{ErrorCode, FeatureLevel, TokenCounts, Version};
 
 use super::prepare::{Prepared, SpoolMode};
 use super::{PreparedSubmission, Site, SubmissionInput};
-use crate::Result;
 use crate::evaluations::send_report;
-use crate::privacy::budgets::Release;
-use crate::privacy::log::{LOG_FILE, LOG_FORMAT, has_sent_report};
-use crate::privacy::{CAMPAIGN_STEP_COUNT, Charge, ChargeTerms, PrivacyLogEntry, ReportLogEntry, Withheld};
+use crate::privacy::{CAMPAIGN_STEP_COUNT, Charge, ChargeTerms, PrivacyLogEntry, Release, Withheld};
+use crate::{BudgetRequest, Result};
 
 impl Site {
     /// Applies the epsilon and the delta of `config` to later charges, where they are lower than the current ones.
-    pub fn lower_budget(&self, config: &PrivacyConfig) {
-        self.submitter.budgets.lock().lower_budget(config);
+    pub async fn lower_budget(&self, config: &PrivacyConfig) -> Result<()> {
+        let (epsilon, delta) = (config.get_epsilon(), config.get_delta());
+        self.submitter.budget.execute(BudgetRequest::LowerBudget { epsilon, delta }).await
     }
 
     /// Returns `None` between campaigns, and in a study that accepts no more charges. It sends no request.
@@ -32,43 +31,21 @@ impl Site {
             tracing::warn!("nothing is computed or charged, because the study is finished and backed up");
             return Ok(None);
         }
-        let budgets = self.submitter.budgets.clone();
-        run_blocking(move || budgets.lock().plan_charge(terms, &identifiers)).await
+        self.submitter.budget.plan_charge(terms, identifiers).await
     }
 
     /// Keeps later charges in memory until [`Self::release_charges`]. None of their results can be sent before that.
-    pub fn hold_charges(&self) {
-        self.submitter.budgets.lock().is_holding = true;
+    pub async fn hold_charges(&self) -> Result<()> {
+        self.submitter.budget.execute(BudgetRequest::HoldCharges).await
     }
 
     /// Logs the held charges and makes them durable. It sends no request.
     pub async fn release_charges(&self) -> Result<()> {
-        let budgets = self.submitter.budgets.clone();
-        let (entries, reports) = {
-            let budgets = budgets.lock();
-            let mut reports = budgets.list_latest_reports().to_vec();
-            reports.retain(|report| !budgets.list_charged_reports().contains(report));
-            (budgets.held_log_entries.clone(), reports)
-        };
-        for entry in entries {
-            self.append_to_privacy_log(entry).await?;
-            budgets.lock().held_log_entries.remove(0);
-        }
-        run_blocking(move || budgets.lock().release_charges()).await?;
-        self.log_charged_reports(&reports).await
+        self.submitter.budget.execute(BudgetRequest::ReleaseCharges).await
     }
 
-    async fn log_step(&self, entry: PrivacyLogEntry) -> Result<()> {
-        if !self.submitter.budgets.lock().is_holding {
-            return self.append_to_privacy_log(entry).await;
-        }
-        self.submitter.budgets.lock().held_log_entries.push(entry);
-        Ok(())
-    }
-
-    async fn commit_charge(&self, charge: Charge, release: Release) -> Result<()> {
-        let budgets = self.submitter.budgets.clone();
-        run_blocking(move || budgets.lock().commit_charge(charge, release)).await
+    async fn commit_charge(&self, charge: Charge, release: Release, log_entry: Option<PrivacyLogEntry>) -> Result<()> {
+        self.submitter.budget.execute(BudgetRequest::CommitCharge(charge.create_commit(release, log_entry).into())).await
     }
 
     /// Spools `input` and `statistics`, which must follow from charged noisy sums, and commits `charge`. It does not use
@@ -94,79 +71,43 @@ impl Site {
         }
         let entry =
             PrivacyLogEntry::new(&self.config.privacy, input.base_version, input.tokens, None, Withheld::default());
-        let (max_epsilon, submission_id) = (Some(max_epsilon), Some(prepared.get_id()));
-        self.log_step(PrivacyLogEntry { max_epsilon, submission_id, ..entry }).await?;
-        self.commit_charge(charge, Release::Submission(prepared.get_id())).await.map(|()| prepared)
+        let entry = PrivacyLogEntry { submission_id: Some(prepared.get_id()), ..entry };
+        self.commit_charge(charge, Release::Submission(prepared.get_id()), Some(entry)).await.map(|()| prepared)
     }
 
     /// Logs a round without a step. It commits `charge`, whose noisy sums decided that.
     pub async fn skip_private_step(&self, base_version: Version, cause: String, charge: Option<Charge>) -> Result<()> {
         let withheld = Withheld { tensors: [("all tensors".into(), cause)].into(), ..Withheld::default() };
         let entry = PrivacyLogEntry::new(&self.config.privacy, base_version, TokenCounts::default(), None, withheld);
-        let max_epsilon = charge.as_ref().map(Charge::compute_max_epsilon);
-        self.log_step(PrivacyLogEntry { max_epsilon, ..entry }).await?;
-        let Some(charge) = charge else { return Ok(()) };
-        self.charge_absence(charge).await
+        match charge {
+            Some(charge) => self.commit_charge(charge, Release::Absence, Some(entry)).await,
+            None => self.append_to_privacy_log(entry).await,
+        }
     }
 
     /// Commits `charge`, of whose noisy sums the cluster sees only that the site sends nothing.
     pub async fn charge_absence(&self, charge: Charge) -> Result<()> {
-        self.commit_charge(charge, Release::Absence).await
+        self.commit_charge(charge, Release::Absence, None).await
     }
 
     /// Commits `charge` for `reports` of one version, which must follow from its noisy sums. It sends no request.
     pub async fn charge_report(&self, charge: Charge, reports: Vec<MetricReport>) -> Result<()> {
-        reports.iter().try_for_each(MetricReport::validate)?;
-        let mut earlier_reports = self.list_charged_reports();
-        earlier_reports.retain(|earlier| reports.iter().any(|report| report.version == earlier.version));
-        let names = earlier_reports.iter().chain(&reports).flat_map(|report| report.metrics.keys());
-        check_metric_count(BTreeSet::from_iter(names).len())?;
-        self.commit_charge(charge, Release::Reports(reports.clone())).await?;
-        let is_holding = self.submitter.budgets.lock().is_holding;
-        if is_holding { Ok(()) } else { self.log_charged_reports(&reports).await }
-    }
-
-    /// Appends those of `reports` that the log lacks.
-    async fn log_charged_reports(&self, reports: &[MetricReport]) -> Result<()> {
-        let max_epsilon = Some(self.submitter.budgets.lock().compute_max_epsilon());
-        for report in reports {
-            let (directory, searched_report) = (self.submitter.directory.clone(), report.clone());
-            let search_log = move || {
-                directory
-                    .access_path(LOG_FILE, |file_system, path| has_sent_report(file_system, path, &searched_report))
-            };
-            if run_blocking(search_log).await? {
-                continue;
-            }
-            let entry = ReportLogEntry {
-                unix_ms: get_unix_millis(),
-                format: LOG_FORMAT,
-                mode: Some(self.config.privacy.get_mode()),
-                max_epsilon,
-                report: report.clone(),
-                routing: Vec::new(),
-                min_records: 0,
-                is_sent: true,
-            };
-            self.append_to_privacy_log(entry).await?;
-        }
-        Ok(())
+        self.commit_charge(charge, Release::Reports(reports), None).await
     }
 
     /// Returns the charged or held reports of the version that was evaluated last.
-    pub fn list_charged_reports(&self) -> Vec<MetricReport> {
-        self.submitter.budgets.lock().list_latest_reports().to_vec()
+    pub async fn list_charged_reports(&self) -> Result<Vec<MetricReport>> {
+        Ok(self.submitter.budget.get_state().await?.latest_reports)
     }
 
     /// Leaves out the held reports, and returns the status of the last. Sending one again costs nothing.
     pub async fn send_charged_reports(&self) -> Result<ReportStatus> {
         let (reports, mut status) =
-            (self.submitter.budgets.lock().list_charged_reports().to_vec(), ReportStatus::Withheld);
+            (self.submitter.budget.get_state().await?.charged_reports, ReportStatus::Withheld);
         match self.submitter.require_witness().await {
             Err(error) if error.get_api_code() == Some(ErrorCode::Released) => return Ok(ReportStatus::Refused),
             result => result?,
         }
-        self.log_charged_reports(&reports).await?;
         for report in reports {
             match send_report(&self.connection, report).await {
                 // The site can neither correct nor delete a charged report, so this error would recur at every start.

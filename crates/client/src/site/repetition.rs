@@ -163,7 +163,7 @@ impl Submitter {
     pub async fn resume_submissions(&self) -> Result<Vec<Receipt>> {
         let (mut submissions, mut receipts) = (Vec::new(), Vec::new());
         for submission in self.spool.list_submissions().into_iter().filter(|it| it.receipt.lock().is_none()) {
-            if self.budgets.lock().is_held(submission.get_id()) {
+            if self.is_held(submission.get_id()).await? {
                 continue;
             }
             let (directory, key) = (self.study_directory.clone(), submission.entry.key);

@@ -2,16 +2,14 @@
 
 use moefed_platform::process::{generate_random_u64, run_blocking};
 use moefed_protocol::privacy::{PrivacyConfig, PrivacyFloors};
-use serde::Serialize;
 
 use super::state_directory::Durability;
 use super::submitter::Submitter;
 use super::{Site, SubmissionInput};
-use crate::privacy::log::{LOG_FILE, append_entry};
 use crate::privacy::{
     Floors, PrivacyLogEntry, RecordCounts, Withheld, apply_floors, check_exact_release, read_protected_routers,
 };
-use crate::{ClientError, Result};
+use crate::{BudgetRequest, LogEntry, ClientError, Result};
 
 const NOISE_KEY_FILE: &str = "noise-key";
 
@@ -93,18 +91,13 @@ impl Site {
         Ok(ScreenedInput { input, withheld, log_entry: Some(entry) })
     }
 
-    pub(super) async fn append_to_privacy_log(&self, entry: impl Serialize + Send + 'static) -> Result<()> {
+    pub(super) async fn append_to_privacy_log(&self, entry: impl Into<LogEntry>) -> Result<()> {
         self.submitter.append_to_privacy_log(entry).await
     }
 }
 
 impl Submitter {
-    pub(super) async fn append_to_privacy_log(&self, entry: impl Serialize + Send + 'static) -> Result<()> {
-        let (directory, lock) = (self.directory.clone(), self.privacy_file_lock.clone());
-        run_blocking(move || {
-            let _file_guard = lock.lock();
-            directory.access_path(LOG_FILE, |file_system, path| append_entry(file_system, path, &entry))
-        })
-        .await
+    pub(super) async fn append_to_privacy_log(&self, entry: impl Into<LogEntry>) -> Result<()> {
+        self.budget.execute(BudgetRequest::AppendToLog(Box::new(entry.into()))).await
     }
 }

@@ -18,9 +18,10 @@ use crate::{ClientError, Result};
 
 const RECORD_FORMAT: u32 = 1;
 const IDENTITY_FILE: &str = "identity";
+pub(crate) const LOCK_FILE: &str = "lock";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Durability {
+pub(crate) enum Durability {
     /// Survives a power loss once the write has returned.
     Durable,
     /// Written without fsync. A crash may lose it, which costs time only.
@@ -28,7 +29,7 @@ pub(super) enum Durability {
 }
 
 #[derive(Clone)]
-pub(super) struct StateDirectory {
+pub(crate) struct StateDirectory {
     pub file_system: Arc<dyn FileSystem>,
     root: PathBuf,
 }
@@ -59,12 +60,15 @@ impl StateDirectory {
     /// Creates the directory and excludes other processes from it until the result is dropped.
     pub fn lock(&self) -> Result<Box<dyn Send + Sync>> {
         self.file_system.create_directory(&self.root).map_err(ClientError::wrap_io(&self.root))?;
-        match self.access_path("lock", |file_system, path| file_system.lock_file(path)) {
-            Err(ClientError::Storage { cause, .. }) if cause.kind() == ErrorKind::WouldBlock => {
-                Err(ClientError::StateLocked(self.root.clone()))
-            }
-            result => result,
-        }
+        self.try_lock_file(LOCK_FILE)?.ok_or_else(|| ClientError::StateLocked(self.root.clone()))
+    }
+
+    /// Returns `None` if the file is locked already.
+    pub fn try_lock_file(&self, name: &str) -> Result<Option<Box<dyn Send + Sync>>> {
+        self.access_path(name, |file_system, path| match file_system.lock_file(path) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(None),
+            result => result.map(Some),
+        })
     }
 
     /// Refuses the state directory of another site or cluster, whose versions and receipts would be taken for this
@@ -84,7 +88,11 @@ impl StateDirectory {
         }
     }
 
-    pub fn write_identity(&self, config: &SiteConfig) -> Result<()> {
+    /// Like [`Self::check_identity`], and writes the identity if the directory has none.
+    pub fn claim_identity(&self, config: &SiteConfig) -> Result<()> {
+        if self.check_identity(config)? {
+            return Ok(());
+        }
         self.write_record(IDENTITY_FILE, &(&config.cluster_id, &config.site), Durability::Durable)
     }
 

@@ -262,7 +262,7 @@ impl StateDirectory {
 /// Returns the receipts in the site's state directory, by base version. It blocks, and works while another process
 /// has the site open.
 pub fn read_receipts(config: &SiteConfig, file_system: Arc<dyn FileSystem>) -> Result<Vec<ListedReceipt>> {
-    let directory = StateDirectory::new(file_system, config.state_directory.clone());
+    let directory = StateDirectory::new(file_system, config.get_study_directory());
     directory.check_identity(config)?;
     directory.list_receipts()
 }
@@ -270,7 +270,7 @@ pub fn read_receipts(config: &SiteConfig, file_system: Arc<dyn FileSystem>) -> R
 /// Returns all the site's receipts from the cluster, by base version. It does not use the state directory.
 pub async fn fetch_receipts(config: &SiteConfig, options: ClientOptions) -> Result<Vec<ListedReceipt>> {
     let transport = create_transport(&config.connection, None)?;
-    let connection = Connection::new(&config.cluster_id, &config.connection, &config.token, options, transport)?;
+    let connection = Connection::open_for_site(config, options, transport)?;
     let receipts = fetch_receipt_pages(&connection, "/v1/receipts", None, None).await?;
     let ancestry = connection.poll_round(None).await?.get_ancestry();
     Ok(receipts.into_iter().map(|receipt| ListedReceipt::new(receipt, &ancestry)).collect())

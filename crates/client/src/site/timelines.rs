@@ -205,7 +205,7 @@ impl StateDirectory {
 
 impl Site {
     /// Opens the site again if the cluster has another study. It must have no clone.
-    pub(super) async fn join_current_study(self) -> Result<Self> {
+    pub async fn join_current_study(self) -> Result<Self> {
         if !self.rounds.has_position() {
             return Ok(self);
         }
@@ -228,9 +228,11 @@ impl Site {
             return Ok(self);
         }
         let (config, connection, directory) = ((*self.config).clone(), self.connection.clone(), self.directory.clone());
+        let budget = self.submitter.budget.clone();
+        let budget_state = budget.get_state().await?;
         run_blocking(move || {
             drop(self);
-            Self::load_state(config, connection, directory)
+            Self::load_state(config, connection, directory, budget, budget_state)
         })
         .await
     }

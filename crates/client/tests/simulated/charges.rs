@@ -81,7 +81,7 @@ fn crash_at_any_step_neither_refunds_nor_repeats_a_charge() {
 
 /// Does what an evaluation does after a start. `noisy_loss` differs in each attempt.
 async fn evaluate_version(site: &Site, noisy_loss: f64) -> Result<()> {
-    if site.list_charged_reports().is_empty() {
+    if site.list_charged_reports().await?.is_empty() {
         let (kind, base_version, campaign_id) = (ChargeKind::Evaluation, Version(0), (Version(0), 0));
         let terms = ChargeTerms { kind, base_version, campaign_id, budget_share: 0.5, period_ms: 900_000 };
         site.witness_charges().await?;
@@ -113,7 +113,7 @@ fn log_lists_exactly_the_charged_reports_after_a_crash_at_any_step() {
             evaluate_version(&site, 2.0).await.unwrap();
             let entries = read_privacy_log(&north.config, &*north.disk).unwrap().reports;
             let logged_reports = Vec::from_iter(entries.into_iter().map(|entry| entry.report));
-            assert_eq!(logged_reports, site.list_charged_reports(), "step {step_count}");
+            assert_eq!(logged_reports, site.list_charged_reports().await.unwrap(), "step {step_count}");
         });
         step_count += 1;
     }

@@ -26,6 +26,7 @@ class Site:
         model: An importable function that creates the model, for the private loop (`PrivateSite`). Or the module
             itself, for the site's own loop (`OwnSite`).
         policy: What to upload, and how.
+        study: As in `moefed.Site`.
         routing: "manual" installs no routing hooks; the model then calls `record_routing`.
         description: Overrides what the client infers about the model's batches and routing.
         working_set: The experts to update before each round. By default, recent routing and the link decide.
@@ -84,6 +85,7 @@ def check_site_options(routing: str, timeout_seconds: float | None) -> None:
 
 def open_client(
     config_path: str | PathLike[str],
+    study: str | None,
     timeout_seconds: float | None,
     weights_format: WeightsFormat | Literal["auto"],
     max_uplink_mbps: float | None,
@@ -91,6 +93,7 @@ def open_client(
 ) -> moefed.Site:
     return moefed.Site(
         config_path,
+        study=study,
         timeout_seconds=timeout_seconds or UNLIMITED_TIMEOUT.total_seconds(),
         weights_format="f32" if weights_format == "auto" else weights_format,
         max_uplink_mbps=max_uplink_mbps,

@@ -2,6 +2,7 @@
 
 mod check;
 mod enrol;
+mod exclude;
 mod log;
 mod progress;
 mod record_file;
@@ -41,6 +42,7 @@ pub enum SiteCommand {
     #[command(after_help = "Example:\n  moefed site log --config site.toml")]
     Log(SiteConfigOption),
     Check(check::CheckCommand),
+    Exclude(exclude::ExcludeCommand),
 }
 
 impl SiteCommand {
@@ -51,6 +53,7 @@ impl SiteCommand {
             Self::Submit(command) => command.run(context).await,
             Self::Receipts { site, all } => print_receipts(context, &site, all).await,
             Self::Log(option) => log::print_log(context, &option),
+            Self::Exclude(command) => command.run(context).await,
             Self::Check(command) => command.run(context).await,
         }
     }

@@ -55,6 +55,7 @@ class PrivateSite(Site):
         model: Callable[[], Module],
         policy: UploadPolicy | None = None,
         *,
+        study: str | None = None,
         routing: Literal["hooks", "manual"] = "hooks",
         description: ModelDescription | None = None,
         working_set: Iterable[int] | None = None,
@@ -73,7 +74,7 @@ class PrivateSite(Site):
         self._process_id, self._outer_exception, self.resumed_receipts = os.getpid(), sys.exception(), []
         with ExitStack() as cleanup:
             self.client: moefed.Site = cleanup.enter_context(
-                open_client(config_path, timeout_seconds, weights_format, max_uplink_mbps, max_downlink_mbps)
+                open_client(config_path, study, timeout_seconds, weights_format, max_uplink_mbps, max_downlink_mbps)
             )
             planner = UploadPlanner(self.client, policy or UploadPolicy(), is_private=True)
             self._worker = Worker(ModelSettings(create_model, self.client.layout, description, routing == "manual"))
