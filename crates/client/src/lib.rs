@@ -28,10 +28,10 @@ pub use error::{ClientError, Result};
 pub use options::{ClientOptions, Event, Observer, STUDY_VARIABLE};
 pub use package_client::PackageClient;
 pub use privacy::{
-    BudgetReply, BudgetRequest, BudgetService, BudgetState, BudgetSummary, ChargeCommit, LocalBudget, LogEntry, Release, exclude_patients, read_budget_summary,
-    Charge, ChargeKind, ChargeTerms, ExpertSummary, Floors, NoisySumBuilder, PrivacyLog, PrivacyLogEntry,
-    PrivacyLogSummary, PrivacySettings, RecordCount, RecordCounts, ReportLogEntry, Withheld, check_exact_release,
-    compute_max_norm, read_max_epsilon, read_privacy_log,
+    BudgetReply, BudgetRequest, BudgetService, BudgetState, BudgetSummary, Charge, ChargeCommit, ChargeKind,
+    ChargeTerms, ExpertSummary, Floors, LocalBudget, LogEntry, NoisySumBuilder, PrivacyLog, PrivacyLogEntry,
+    PrivacyLogSummary, PrivacySettings, RecordCount, RecordCounts, Release, ReportLogEntry, Withheld,
+    check_exact_release, compute_max_norm, exclude_patients, read_budget_summary, read_max_epsilon, read_privacy_log,
 };
 pub use receipts::ListedReceipt;
 pub use site::{

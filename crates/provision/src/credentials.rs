@@ -337,10 +337,15 @@ impl LockedDeployment {
             }
             return write_toml(path, SECRET_COMMENT, &config);
         }
-        let mut config = AdminConfig { format, cluster_id, study: None, operator_token: None, auditor_token: None, connection };
+        let mut config =
+            AdminConfig { format, cluster_id, study: None, operator_token: None, auditor_token: None, connection };
         if path.try_exists()? {
-            AdminConfig { study: config.study, operator_token: config.operator_token, auditor_token: config.auditor_token, .. } =
-                load_config(path)?;
+            AdminConfig {
+                study: config.study,
+                operator_token: config.operator_token,
+                auditor_token: config.auditor_token,
+                ..
+            } = load_config(path)?;
         }
         *(if role == Role::Auditor { &mut config.auditor_token } else { &mut config.operator_token }) = Some(token);
         write_toml(path, SECRET_COMMENT, &config)

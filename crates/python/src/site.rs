@@ -120,7 +120,8 @@ impl Site {
             .enable_all()
             .build()?;
         let absolute_path = std::path::absolute(&config_path)?;
-        let connect = async move { moefed_client::Site::connect_to_study(&config_path, study, options, link_shape).await };
+        let connect =
+            async move { moefed_client::Site::connect_to_study(&config_path, study, options, link_shape).await };
         let site = Call::start(&runtime, log.clone(), connect).wait(py)?;
         Ok(Self {
             state: Mutex::new(Some((runtime, site))),

@@ -72,7 +72,14 @@ impl Admin {
     /// Sends no request.
     pub fn open(config: AdminConfig, options: ClientOptions, transport: Arc<dyn Transport>) -> Result<Self> {
         let connect = |token: &Token| {
-            Connection::new(&config.cluster_id, config.get_study(), &config.connection, token, options.clone(), transport.clone())
+            Connection::new(
+                &config.cluster_id,
+                config.get_study(),
+                &config.connection,
+                token,
+                options.clone(),
+                transport.clone(),
+            )
         };
         let operator = config.operator_token.as_ref().map(connect).transpose()?;
         let auditor = config.auditor_token.as_ref().map(connect).transpose()?;

@@ -114,7 +114,11 @@ pub(crate) fn create_transport(config: &ConnectionConfig, link: Option<Arc<Link>
 }
 
 impl Connection {
-    pub fn open_for_site(config: &SiteConfig, options: ClientOptions, transport: Arc<dyn Transport>) -> Result<Arc<Self>> {
+    pub fn open_for_site(
+        config: &SiteConfig,
+        options: ClientOptions,
+        transport: Arc<dyn Transport>,
+    ) -> Result<Arc<Self>> {
         Self::new(&config.cluster_id, config.get_study(), &config.connection, &config.token, options, transport)
     }
 
@@ -126,7 +130,8 @@ impl Connection {
         options: ClientOptions,
         transport: Arc<dyn Transport>,
     ) -> Result<Arc<Self>> {
-        moefed_protocol::limits::validate_name("study", study).map_err(|error| ClientError::InvalidInput(error.message))?;
+        moefed_protocol::limits::validate_name("study", study)
+            .map_err(|error| ClientError::InvalidInput(error.message))?;
         let mut authorization = HeaderValue::try_from(format!("Bearer {}", token.0.trim()))
             .map_err(|_| ClientError::InvalidInput("the token contains a control character".into()))?;
         authorization.set_sensitive(true);

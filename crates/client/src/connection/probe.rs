@@ -244,7 +244,8 @@ mod tests {
         let (config, token) =
             (ConnectionConfig { addresses, ca_file: None, connect_to_nodes: false }, Token("token".into()));
         let connection =
-            Connection::new("test", "default", &config, &token, Default::default(), Arc::new(PausedHostTransport)).unwrap();
+            Connection::new("test", "default", &config, &token, Default::default(), Arc::new(PausedHostTransport))
+                .unwrap();
         let suspect = (0..2).find(|index| &*connection.endpoints.lock().get_address(*index) == "paused:1").unwrap();
         connection.start_probe(suspect);
         sleep(Duration::from_millis(10)).await;

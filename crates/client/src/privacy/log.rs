@@ -172,7 +172,8 @@ impl From<ReportLogEntry> for LogEntry {
 
 impl LogEntry {
     pub(super) fn set_origin(&mut self, study_name: &str, privacy_mode: PrivacyMode) {
-        let (Self::Submission(PrivacyLogEntry { study, mode, .. }) | Self::Report(ReportLogEntry { study, mode, .. })) = self;
+        let (Self::Submission(PrivacyLogEntry { study, mode, .. }) | Self::Report(ReportLogEntry { study, mode, .. })) =
+            self;
         (*study, *mode) = (study_name.into(), Some(privacy_mode));
     }
 
@@ -233,7 +234,12 @@ pub(super) fn append_entry(file_system: &dyn FileSystem, path: &Path, entry: &Lo
 }
 
 /// Returns whether the end of the log durably lists `report` as sent in `study`.
-pub(super) fn has_sent_report(file_system: &dyn FileSystem, path: &Path, study: &str, report: &MetricReport) -> io::Result<bool> {
+pub(super) fn has_sent_report(
+    file_system: &dyn FileSystem,
+    path: &Path,
+    study: &str,
+    report: &MetricReport,
+) -> io::Result<bool> {
     let Some(file) = ignore_missing(file_system.open(path, OpenMode::Existing))? else { return Ok(false) };
     file.sync()?;
     let length = file.get_length()?;
@@ -241,7 +247,8 @@ pub(super) fn has_sent_report(file_system: &dyn FileSystem, path: &Path, study: 
     file.read_exact_at(&mut tail, length.saturating_sub(MAX_REPORT_SEARCH_BYTES))?;
     // Parsing may change the last bit of a mean, so the text is compared.
     let report_text = serde_json::to_string(report)?;
-    let is_sent = |line| serde_json::from_str(line).is_ok_and(|entry: ReportLogEntry| entry.is_sent && entry.study == study);
+    let is_sent =
+        |line| serde_json::from_str(line).is_ok_and(|entry: ReportLogEntry| entry.is_sent && entry.study == study);
     Ok(String::from_utf8_lossy(&tail).lines().any(|line| line.contains(&report_text) && is_sent(line)))
 }
 

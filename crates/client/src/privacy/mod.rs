@@ -16,10 +16,15 @@ mod noise;
 mod noisy_sum;
 pub(crate) mod router_rows;
 
-pub use self::budgets::{BudgetReply, BudgetRequest, BudgetService, BudgetState, BudgetSummary, Charge, ChargeCommit, LocalBudget, Release, exclude_patients, read_budget_summary, read_max_epsilon};
+pub use self::budgets::{
+    BudgetReply, BudgetRequest, BudgetService, BudgetState, BudgetSummary, Charge, ChargeCommit, LocalBudget, Release,
+    exclude_patients, read_budget_summary, read_max_epsilon,
+};
 pub use self::campaign::{CAMPAIGN_STEP_COUNT, ChargeKind, ChargeTerms};
 pub use self::floors::{Floors, RecordCount, RecordCounts, Withheld};
 pub(crate) use self::floors::{apply_floors, read_protected_routers};
-pub use self::log::{ExpertSummary, LogEntry, PrivacyLog, PrivacyLogEntry, PrivacyLogSummary, ReportLogEntry, read_privacy_log};
+pub use self::log::{
+    ExpertSummary, LogEntry, PrivacyLog, PrivacyLogEntry, PrivacyLogSummary, ReportLogEntry, read_privacy_log,
+};
 pub use self::mode::{PrivacySettings, check_exact_release};
 pub use self::noisy_sum::{NoisySumBuilder, compute_max_norm};

@@ -129,7 +129,8 @@ impl Site {
         file_system: Arc<dyn FileSystem>,
         budget: Arc<dyn BudgetService>,
     ) -> Result<Self> {
-        let (directory, state) = (StateDirectory::new(file_system, config.get_study_directory()), budget.get_state().await?);
+        let (directory, state) =
+            (StateDirectory::new(file_system, config.get_study_directory()), budget.get_state().await?);
         run_blocking(move || Self::load_state(config, connection, directory, budget, state)).await
     }
 

@@ -45,7 +45,10 @@ impl Site {
     }
 
     async fn commit_charge(&self, charge: Charge, release: Release, log_entry: Option<PrivacyLogEntry>) -> Result<()> {
-        self.submitter.budget.execute(BudgetRequest::CommitCharge(charge.create_commit(release, log_entry).into())).await
+        self.submitter
+            .budget
+            .execute(BudgetRequest::CommitCharge(charge.create_commit(release, log_entry).into()))
+            .await
     }
 
     /// Spools `input` and `statistics`, which must follow from charged noisy sums, and commits `charge`. It does not use
@@ -102,8 +105,7 @@ impl Site {
 
     /// Leaves out the held reports, and returns the status of the last. Sending one again costs nothing.
     pub async fn send_charged_reports(&self) -> Result<ReportStatus> {
-        let (reports, mut status) =
-            (self.submitter.budget.get_state().await?.charged_reports, ReportStatus::Withheld);
+        let (reports, mut status) = (self.submitter.budget.get_state().await?.charged_reports, ReportStatus::Withheld);
         match self.submitter.require_witness().await {
             Err(error) if error.get_api_code() == Some(ErrorCode::Released) => return Ok(ReportStatus::Refused),
             result => result?,

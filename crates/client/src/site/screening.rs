@@ -9,7 +9,7 @@ use super::{Site, SubmissionInput};
 use crate::privacy::{
     Floors, PrivacyLogEntry, RecordCounts, Withheld, apply_floors, check_exact_release, read_protected_routers,
 };
-use crate::{BudgetRequest, LogEntry, ClientError, Result};
+use crate::{BudgetRequest, ClientError, LogEntry, Result};
 
 const NOISE_KEY_FILE: &str = "noise-key";
 

@@ -85,7 +85,9 @@ class OwnSite(Site, WithoutPrivateCalls):
             )
 
         def open_session() -> None:
-            client = open_client(config_path, study, timeout_seconds, weights_format, max_uplink_mbps, max_downlink_mbps)
+            client = open_client(
+                config_path, study, timeout_seconds, weights_format, max_uplink_mbps, max_downlink_mbps
+            )
             cleanup.callback(client.close)
             planner = UploadPlanner(client, policy or UploadPolicy())
             floors = client._floors.min_records, client._floors.min_positions

@@ -40,7 +40,8 @@ impl ExcludeCommand {
         let were_charged = exclude_patients(&config, Arc::new(OsFileSystem), identifiers).await?;
         let total_count = read_budget_summary(&config, Arc::new(OsFileSystem))?.excluded_patient_count;
         let (count, unknown_count) = (were_charged.len(), were_charged.iter().filter(|is_listed| !**is_listed).count());
-        let result = json!({"excluded_count": count, "unknown_count": unknown_count, "total_excluded_count": total_count});
+        let result =
+            json!({"excluded_count": count, "unknown_count": unknown_count, "total_excluded_count": total_count});
         context.print_result(&result, || {
             let mut text = format!("Excluded from the next charge on: {count}. In all: {total_count}.");
             if unknown_count > 0 {

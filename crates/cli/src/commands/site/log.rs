@@ -1,13 +1,15 @@
 //! `moefed site log`.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::Result;
 use moefed_client::{
     ListedReceipt, PrivacyLogEntry, PrivacyLogSummary, PrivacySettings, ReportLogEntry, Withheld, load_site_config,
-    read_max_epsilon, read_privacy_log, read_receipts,
+    read_budget_summary, read_privacy_log, read_receipts,
 };
 use moefed_platform::OsFileSystem;
+use moefed_protocol::config::{DEFAULT_STUDY, SiteConfig};
 use moefed_protocol::privacy::PrivacyMode;
 use serde_json::json;
 
@@ -18,29 +20,56 @@ use crate::exit::ExitStatus;
 
 pub fn print_log(context: &Context, option: &SiteConfigOption) -> Result<ExitStatus> {
     let config = load_site_config(&option.config)?;
-    let log = read_privacy_log(&config, &OsFileSystem)?;
-    let receipts = read_receipts(&config, Arc::new(OsFileSystem))?;
-    let privacy = PrivacySettings::from(&config.privacy);
+    let mut log = read_privacy_log(&config, &OsFileSystem)?;
+    let mut receipts = BTreeMap::new();
+    for study in log.entries.iter().map(|entry| entry.study.as_str()).chain([config.get_study()]) {
+        if !receipts.contains_key(study) {
+            let study_config = SiteConfig { study: Some(study.into()), ..config.clone() };
+            receipts.insert(study.to_owned(), read_receipts(&study_config, Arc::new(OsFileSystem))?);
+        }
+    }
+    let (privacy, budgets) =
+        (PrivacySettings::from(&config.privacy), read_budget_summary(&config, Arc::new(OsFileSystem))?);
     // The log and the receipts still have the charges that a lost or rolled-back record of the budgets lacks.
     let logged_epsilons = (log.entries.iter().map(|entry| entry.max_epsilon))
         .chain(log.reports.iter().map(|entry| entry.max_epsilon))
-        .chain(receipts.iter().map(|listed| listed.receipt.max_epsilon));
-    let max_epsilon = logged_epsilons.flatten().fold(read_max_epsilon(&config, Arc::new(OsFileSystem))?, f64::max);
+        .chain(receipts.values().flatten().map(|listed| listed.receipt.max_epsilon));
+    let max_epsilon = logged_epsilons.flatten().fold(budgets.max_epsilon, f64::max);
     let has_exact_release = log.has_exact_release();
+    // The kit's own `study` hides nothing, and the totals are always those of the site.
+    if let Some(study) = context.study.as_ref().filter(|study| !study.is_empty()) {
+        log.entries.retain(|entry| entry.study == *study);
+        log.reports.retain(|entry| entry.study == *study);
+    }
     let result = json!({
         "privacy": privacy, "max_epsilon": max_epsilon, "has_exact_release": has_exact_release,
-        "summary": log.summary, "entries": log.entries, "reports": log.reports, "receipts": receipts
+        "study_epsilons": budgets.study_epsilons, "excluded_patient_count": budgets.excluded_patient_count,
+        "summary": log.summary, "entries": log.entries, "reports": log.reports, "receipts": receipts[config.get_study()]
     });
     context.print_result(&result, || {
-        let mut entries = Vec::from_iter(log.entries.iter().map(|it| (it.unix_ms, describe_entry(it, &receipts))));
+        let describe = |entry: &PrivacyLogEntry| (entry.unix_ms, describe_entry(entry, &receipts[&entry.study]));
+        let mut entries = Vec::from_iter(log.entries.iter().map(describe));
         entries.extend(log.reports.iter().map(|entry| (entry.unix_ms, describe_report(entry))));
         entries.sort_by_key(|(unix_ms, _)| *unix_ms);
         let entry_texts = entries.into_iter().map(|(_, text)| text);
         let texts: Vec<_> = log.summary.iter().map(describe_summary).chain(entry_texts).collect();
         let text = if texts.is_empty() { "The log has no entries.".into() } else { texts.join("\n\n") };
-        format!("{text}\n\n{privacy}\n{}", describe_privacy_loss(max_epsilon, has_exact_release))
+        let mut text = format!("{text}\n\n{privacy}\n");
+        if budgets.study_epsilons.keys().any(|study| study != DEFAULT_STUDY) {
+            text.extend(
+                budgets.study_epsilons.iter().map(|(study, it)| format!("Study {study}: up to epsilon {it}.\n")),
+            );
+        }
+        if budgets.excluded_patient_count > 0 {
+            text += &format!("Excluded patients: {}.\n", budgets.excluded_patient_count);
+        }
+        text + &describe_privacy_loss(max_epsilon, has_exact_release)
     })?;
     Ok(ExitStatus::Success)
+}
+
+fn format_time_and_study(unix_ms: u64, study: &str) -> String {
+    if study == DEFAULT_STUDY { format_time(unix_ms) } else { format!("{}, study {study}", format_time(unix_ms)) }
 }
 
 fn describe_privacy_loss(max_epsilon: f64, has_exact_release: bool) -> String {
@@ -70,9 +99,9 @@ fn describe_summary(summary: &PrivacyLogSummary) -> String {
 }
 
 fn describe_report(
-    ReportLogEntry { unix_ms, report, min_records, is_sent, max_epsilon, .. }: &ReportLogEntry,
+    ReportLogEntry { unix_ms, study, report, min_records, is_sent, max_epsilon, .. }: &ReportLogEntry,
 ) -> String {
-    let (time, action) = (format_time(*unix_ms), if *is_sent { "sent" } else { "withheld" });
+    let (time, action) = (format_time_and_study(*unix_ms, study), if *is_sent { "sent" } else { "withheld" });
     let (version, record_count) = (report.version, report.record_count);
     let protection = max_epsilon.map_or(format!("floor of {min_records}"), describe_noise);
     let mut text = format!("{time}, metrics of version {version}: {record_count} records ({protection})");
@@ -114,8 +143,11 @@ fn describe_entry(entry: &PrivacyLogEntry, receipts: &[ListedReceipt]) -> String
         None if entry.mode == Some(PrivacyMode::Differential) => "no private step".into(),
         None => floors,
     };
-    let mut text =
-        format!("{}, base version {}: {outcome} ({protection})", format_time(entry.unix_ms), entry.base_version);
+    let mut text = format!(
+        "{}, base version {}: {outcome} ({protection})",
+        format_time_and_study(entry.unix_ms, &entry.study),
+        entry.base_version
+    );
     for (expert, token_count) in &entry.tokens.0 {
         text += &format!("\n  sent      expert {expert}: {token_count} tokens");
         text.extend(entry.records.get(expert).map(|count| format!(" of at least {count} records")));

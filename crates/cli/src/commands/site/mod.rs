@@ -38,7 +38,7 @@ pub enum SiteCommand {
         #[arg(long)]
         all: bool,
     },
-    /// Show what left this site in each round, and what the privacy floors withheld; needs no network
+    /// Show what left this site in each round, in all studies or that of --study, and what the privacy floors withheld; needs no network
     #[command(after_help = "Example:\n  moefed site log --config site.toml")]
     Log(SiteConfigOption),
     Check(check::CheckCommand),

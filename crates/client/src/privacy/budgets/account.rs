@@ -135,10 +135,13 @@ impl StudyAccount {
         let get_position = |record: &BudgetRecord| (record.head.charge_count, record.has_uncounted_charges);
         let is_outdated = get_position(&record) < get_position(&self.record);
         if is_outdated || !record.excluded_patients.is_superset(&self.record.excluded_patients) {
-            tracing::warn!("the record of the patients' budgets has gone back while the site ran, and is written again");
+            tracing::warn!(
+                "the record of the patients' budgets has gone back while the site ran, and is written again"
+            );
             let excluded_patients = &record.excluded_patients | &self.record.excluded_patients;
             let key_hash = self.record.key_hash.or(record.key_hash);
-            record = BudgetRecord { key_hash, excluded_patients, ..if is_outdated { self.record.clone() } else { record } };
+            record =
+                BudgetRecord { key_hash, excluded_patients, ..if is_outdated { self.record.clone() } else { record } };
             directory.write_record(&record)?;
         }
         if record.get_study(&self.study) != self.record.get_study(&self.study) {
@@ -167,7 +170,12 @@ impl StudyAccount {
             directory.sync_record()?;
         }
         let Head { charge_count, charge_id } = self.record.head;
-        Ok(SitePrivacy { mode: self.config.get_mode(), charge_count, charge_id, max_epsilon: self.compute_max_epsilon() })
+        Ok(SitePrivacy {
+            mode: self.config.get_mode(),
+            charge_count,
+            charge_id,
+            max_epsilon: self.compute_max_epsilon(),
+        })
     }
 
     /// Returns whether another study has replaced the head since `offer`, which explains the cluster's refusal.
@@ -237,7 +245,8 @@ impl StudyAccount {
         };
         let compute_patient_cost = |patient: &PatientHash| {
             let study_cost = study.get_spent_cost(*patient);
-            let unused_amount = reservation.get_amount(*patient) - (study_cost - durable_study.get_spent_cost(*patient));
+            let unused_amount =
+                reservation.get_amount(*patient) - (study_cost - durable_study.get_spent_cost(*patient));
             let cost = compute_cost(record.sum_spent_costs(*patient), study_cost, unused_amount);
             if excluded_patients.contains(patient) { 0 } else { cost }
         };
@@ -250,7 +259,11 @@ impl StudyAccount {
             campaign,
             budget,
             max_cost: rule.max_cost,
-            min_cost: compute_cost(record.get_max_spent_cost(), study.max_spent_cost, reservation.get_new_patient_amount()),
+            min_cost: compute_cost(
+                record.get_max_spent_cost(),
+                study.max_spent_cost,
+                reservation.get_new_patient_amount(),
+            ),
             plan_id: self.plan_count,
             summed_bound: BoundIncrease {
                 previous_bound: record.sum_study_bounds(),
@@ -407,7 +420,8 @@ impl StudyAccount {
 
 fn check_reports(earlier_reports: &[MetricReport], reports: &[MetricReport]) -> Result<()> {
     reports.iter().try_for_each(MetricReport::validate)?;
-    let earlier_reports = earlier_reports.iter().filter(|earlier| reports.iter().any(|it| it.version == earlier.version));
+    let earlier_reports =
+        earlier_reports.iter().filter(|earlier| reports.iter().any(|it| it.version == earlier.version));
     let names = earlier_reports.chain(reports).flat_map(|report| report.metrics.keys());
     Ok(check_metric_count(BTreeSet::from_iter(names).len())?)
 }

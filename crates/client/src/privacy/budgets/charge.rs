@@ -113,7 +113,9 @@ impl Charge {
     pub(super) fn apply_commit(&mut self, commit: &ChargeCommit) -> Result<()> {
         let (factor, max_factor) = (commit.factor, if self.is_first_step() { MAX_FIRST_STEP_FACTOR } else { 1 });
         if !(1..=max_factor).contains(&factor) {
-            return Err(ClientError::InvalidInput(format!("the charge's factor is {factor}, expected 1 to {max_factor}")));
+            return Err(ClientError::InvalidInput(format!(
+                "the charge's factor is {factor}, expected 1 to {max_factor}"
+            )));
         }
         if factor > 1 {
             self.multiply_costs(factor);

@@ -68,7 +68,8 @@ impl BudgetDirectory {
         // Several accounts may share one key.
         let account_hash = Hash::compute(format!("{}\n{}", config.cluster_id, config.site).as_bytes()).to_string();
         let file_name = format!("{}.{}.charges", config.site, &account_hash[..16]);
-        let (root, key_path) = (StateDirectory::new(file_system, config.state_directory.clone()), &config.privacy.key_file);
+        let (root, key_path) =
+            (StateDirectory::new(file_system, config.state_directory.clone()), &config.privacy.key_file);
         Self {
             reservations: root.get_subdirectory(RESERVATIONS_DIRECTORY),
             root,
@@ -115,7 +116,9 @@ impl BudgetDirectory {
     /// The error of a record that fails its checksum has the kind `InvalidData`.
     pub fn read_record(&self) -> Result<BudgetRecord> {
         self.root.access_path(BUDGETS_FILE, |file_system, path| {
-            let Some(encoded) = ignore_missing(file_system.read_file(path))? else { return Ok(BudgetRecord::default()) };
+            let Some(encoded) = ignore_missing(file_system.read_file(path))? else {
+                return Ok(BudgetRecord::default());
+            };
             BudgetRecord::decode(&encoded).map_err(|error| match error {
                 moefed_record::RecordError::Corrupt => io::Error::new(ErrorKind::InvalidData, error),
                 _ => io::Error::other(error),
@@ -125,7 +128,8 @@ impl BudgetDirectory {
 
     /// Requires the lock.
     pub fn write_record(&self, record: &BudgetRecord) -> Result<()> {
-        self.root.access_path(BUDGETS_FILE, |file_system, path| file_system.write_file_atomically(path, &record.encode()))
+        self.root
+            .access_path(BUDGETS_FILE, |file_system, path| file_system.write_file_atomically(path, &record.encode()))
     }
 
     /// A killed process may have renamed the record without syncing its directory.
@@ -180,7 +184,8 @@ impl BudgetDirectory {
     pub fn advance_charge_count(&self, record_count: u64, witnessed_count: u64) -> Result<()> {
         let Some(path) = &self.charge_count_path else { return Ok(()) };
         let stored_count = self.read_optional_file(path)?.map(|encoded| decode_record(CHARGE_COUNT_FORMAT, &encoded));
-        let stored_count = stored_count.unwrap_or(Ok(0)).map_err(io::Error::other).map_err(ClientError::wrap_io(path))?;
+        let stored_count =
+            stored_count.unwrap_or(Ok(0)).map_err(io::Error::other).map_err(ClientError::wrap_io(path))?;
         if record_count < stored_count {
             let cause = format!("it has {record_count} charges, but {} counts {stored_count}", path.display());
             return Err(self.create_rollback_error(cause));

@@ -158,7 +158,8 @@ impl BudgetService for LocalBudget {
                     return Err(ClientError::InvalidInput(message));
                 }
                 let config = &mut self.account.lock().config;
-                (config.epsilon, config.delta) = (Some(config.get_epsilon().min(epsilon)), Some(config.get_delta().min(delta)));
+                (config.epsilon, config.delta) =
+                    (Some(config.get_epsilon().min(epsilon)), Some(config.get_delta().min(delta)));
             }
             BudgetRequest::AppendToLog(entry) => {
                 let unheld_entry = self.account.lock().hold_log_entry(*entry);

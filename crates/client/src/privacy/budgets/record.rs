@@ -184,7 +184,8 @@ impl BudgetRecord {
         let advances = self.has_uncounted_charges && witnessed_head == Some(self.head);
         if advances {
             let charge_id = Some(Hash(StdRng::from_os_rng().random()));
-            (self.head, self.has_uncounted_charges) = (Head { charge_count: self.get_covering_count(), charge_id }, false);
+            (self.head, self.has_uncounted_charges) =
+                (Head { charge_count: self.get_covering_count(), charge_id }, false);
         }
         advances
     }

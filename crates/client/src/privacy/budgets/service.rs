@@ -22,14 +22,20 @@ pub enum BudgetRequest {
     /// Has the cluster witness the study's durable charges, unless it has already.
     RequireWitness,
     /// Returns [`BudgetReply::Charge`]. The plan is valid until the study's next commit or `BeginRound`.
-    PlanCharge { terms: ChargeTerms, identifiers: Vec<Vec<u8>> },
+    PlanCharge {
+        terms: ChargeTerms,
+        identifiers: Vec<Vec<u8>>,
+    },
     CommitCharge(Box<ChargeCommit>),
     /// Keeps later charges and their log entries in memory until `ReleaseCharges`.
     HoldCharges,
     /// Logs the held charges and makes them durable. It sends no request.
     ReleaseCharges,
     /// Applies to later charges, where the values are lower than the current ones.
-    LowerBudget { epsilon: f64, delta: f64 },
+    LowerBudget {
+        epsilon: f64,
+        delta: f64,
+    },
     /// The service sets the entry's study, mode and epsilon.
     AppendToLog(Box<LogEntry>),
 }
