@@ -17,7 +17,14 @@ pub async fn register_token(
 ) -> Result<()> {
     // The secret does not permit the request for the nodes' addresses.
     let config = ConnectionConfig { connect_to_nodes: false, ..config.clone() };
-    let connection = Connection::new(cluster_id, &config, secret, options, create_transport(&config, None)?)?;
+    let connection = Connection::new(
+        cluster_id,
+        moefed_protocol::study::DEFAULT_STUDY_NAME,
+        &config,
+        secret,
+        options,
+        create_transport(&config, None)?,
+    )?;
     let request = Request::post_json("/v1/enrolment".into(), &EnrolmentRequest { token_hash });
     connection.send_request(&request).await.map(drop)
 }

@@ -33,7 +33,7 @@ impl PackageClient {
         transport: Arc<dyn Transport>,
     ) -> Result<Self> {
         Ok(Self {
-            connection: Connection::new(&config.cluster_id, &config.connection, &config.token, options, transport)?,
+            connection: Connection::open_for_site(config, options, transport)?,
             approvals: Approvals::new(config, file_system.clone()),
             failure_logs: FailureLogs::new(config, file_system),
         })

@@ -8,10 +8,8 @@ use serde::{Deserialize, Deserializer, Serialize, de};
 
 use crate::agent_config::AgentConfig;
 use crate::privacy::PrivacyConfig;
+use crate::study::DEFAULT_STUDY_NAME;
 use crate::{Capacity, Hash, NodeId, NodeSpec};
-
-/// The study that a cluster begins with, and that a configuration without a `study` means.
-pub const DEFAULT_STUDY: &str = "default";
 
 /// The `format` key of a configuration file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -187,13 +185,13 @@ pub struct SiteConfig {
 
 impl SiteConfig {
     pub fn get_study(&self) -> &str {
-        self.study.as_deref().unwrap_or(DEFAULT_STUDY)
+        self.study.as_deref().unwrap_or(DEFAULT_STUDY_NAME)
     }
 
     /// Returns the directory of the study's own files. The default study's are where every release has them.
     pub fn get_study_directory(&self) -> PathBuf {
         match self.get_study() {
-            DEFAULT_STUDY => self.state_directory.clone(),
+            DEFAULT_STUDY_NAME => self.state_directory.clone(),
             study => self.state_directory.join("studies").join(study),
         }
     }
@@ -221,7 +219,7 @@ pub struct AdminConfig {
 
 impl AdminConfig {
     pub fn get_study(&self) -> &str {
-        self.study.as_deref().unwrap_or(DEFAULT_STUDY)
+        self.study.as_deref().unwrap_or(DEFAULT_STUDY_NAME)
     }
 
     pub fn resolve_paths(&mut self, directory: &Path) {

@@ -25,8 +25,9 @@ use http::HeaderValue;
 use http::header::{AUTHORIZATION, CONTENT_TYPE};
 use moefed_platform::{HttpsOptions, HttpsTransport, Lane, Link, TransferProgress, Transport, TransportError};
 use moefed_protocol::api::{ClusterInfo, FEATURE_LEVEL_HEADER, LOG_INDEX_HEADER, RESTORED_VERSION_HEADER, RoundInfo};
-use moefed_protocol::config::{ConnectionConfig, DEFAULT_STUDY, SiteConfig, Token};
+use moefed_protocol::config::{ConnectionConfig, SiteConfig, Token};
 use moefed_protocol::schedule::{FAILOVER_COUNT_HEADER, LATENESS_HEADER};
+use moefed_protocol::study::format_study_path;
 use moefed_protocol::{FeatureLevel, Hash, NodeId, StripeIndex, Version};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -292,10 +293,7 @@ impl Connection {
         let sent_index = if request.sends_log_index { self.log_index.load(Ordering::Relaxed) } else { 0 };
         let mut builder = http::Request::builder()
             .method(request.method.clone())
-            .uri(match request.path.strip_prefix("/v1/").filter(|_| self.study != DEFAULT_STUDY) {
-                Some(path) => format!("https://{address}/v1/studies/{}/{path}", self.study),
-                None => format!("https://{address}{}", request.path),
-            })
+            .uri(format!("https://{address}{}", format_study_path(Some(&self.study), &request.path)))
             .header(AUTHORIZATION, self.authorization.clone())
             .header(LOG_INDEX_HEADER, sent_index)
             .header(FEATURE_LEVEL_HEADER, u32::from(FeatureLevel::LATEST))

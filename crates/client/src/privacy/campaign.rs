@@ -6,7 +6,7 @@
 //! - A patient with more left before a charge has at least as much left after it. So nobody has spent more in a
 //!   study than a patient who was in all of its charges and in no others.
 
-use moefed_protocol::Version;
+use moefed_protocol::{TimelineId, Version};
 use serde::{Deserialize, Serialize};
 
 use super::accountant::Cost;
@@ -56,6 +56,9 @@ impl ChargeTerms {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Campaign {
     id: (Version, u32),
+    /// The root timeline of a named study.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) root_id: Option<TimelineId>,
     started_at_ms: u64,
     /// Whether the site has had an earlier one, or another study has charged its patients.
     pub has_predecessor: bool,
@@ -139,12 +142,16 @@ impl CostRule {
 pub(super) fn advance_campaign(
     current: Option<&Campaign>,
     terms: ChargeTerms,
+    root_id: Option<TimelineId>,
     budget: Cost,
     now_ms: u64,
 ) -> Option<(Campaign, CostRule)> {
-    let is_running = |it: &&Campaign| it.id == terms.campaign_id && now_ms < it.started_at_ms + CAMPAIGN_INTERVAL_MS;
+    let is_running = |it: &&Campaign| {
+        (it.id, it.root_id) == (terms.campaign_id, root_id) && now_ms < it.started_at_ms + CAMPAIGN_INTERVAL_MS
+    };
     let mut campaign = current.filter(is_running).cloned().unwrap_or_else(|| Campaign {
         id: terms.campaign_id,
+        root_id,
         started_at_ms: now_ms,
         has_predecessor: current.is_some_and(|it| it.has_predecessor || it.step_count > 0),
         ..Campaign::default()
@@ -184,8 +191,10 @@ mod tests {
         for version in 0.. {
             let (kind, base_version, campaign_id) = (ChargeKind::Step, Version(version), (Version(0), number));
             let terms = ChargeTerms { kind, base_version, campaign_id, budget_share, period_ms: 1000 };
-            let Some((next, rule)) = advance_campaign(campaign.as_ref(), terms, BUDGET, now_ms) else { return version };
-            assert!(advance_campaign(Some(&next), terms, BUDGET, now_ms + 999).is_none());
+            let Some((next, rule)) = advance_campaign(campaign.as_ref(), terms, None, BUDGET, now_ms) else {
+                return version;
+            };
+            assert!(advance_campaign(Some(&next), terms, None, BUDGET, now_ms + 999).is_none());
             (*campaign, *left) = (Some(next), *left - rule.compute_cost(*left));
         }
         unreachable!()

@@ -11,9 +11,10 @@ use std::path::Path;
 use moefed_platform::file_system::get_parent_directory;
 use moefed_platform::process::get_unix_millis;
 use moefed_platform::{FileSystem, OpenMode};
-use moefed_protocol::config::{DEFAULT_STUDY, SiteConfig};
+use moefed_protocol::config::SiteConfig;
 use moefed_protocol::evaluation::MetricReport;
 use moefed_protocol::privacy::{PrivacyConfig, PrivacyFloors, PrivacyMode};
+use moefed_protocol::study::DEFAULT_STUDY_NAME;
 use moefed_protocol::{ExpertIndex, SubmissionId, TokenCounts, Version};
 use serde::{Deserialize, Serialize};
 
@@ -149,7 +150,7 @@ pub struct ReportLogEntry {
 
 /// Entries of releases up to 0.3.1 name no study.
 fn get_default_study() -> String {
-    DEFAULT_STUDY.into()
+    DEFAULT_STUDY_NAME.into()
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

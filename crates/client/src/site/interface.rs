@@ -24,7 +24,7 @@ impl Site {
 
     /// Returns the study's part of the kit's `state_directory`.
     pub fn get_state_directory(&self) -> &Path {
-        self.directory.get_path()
+        self.rounds.version_directory.get_path()
     }
 
     /// Returns the latest version, which is never older than one that this site has seen, and the open round.

@@ -11,6 +11,7 @@ use futures::future::BoxFuture;
 use moefed_codec::DeltaOptions;
 use moefed_platform::process::{generate_random_u64, run_blocking, run_compute};
 use moefed_protocol::privacy::{DeclaredNoise, PrivacyDeclaration};
+use moefed_protocol::study::format_study_id;
 use moefed_protocol::{
     Encoding, FeatureLevel, Hash, Manifest, ModelLayout, Receipt, Settings, StripeIndex, SubmissionId, TensorSet,
     TokenCounts, Version,
@@ -335,7 +336,11 @@ impl Submitter {
     async fn build_entry(&self, draft: &Draft, summaries: &[StripeSummary], offsets: Vec<u64>) -> Result<SpoolEntry> {
         let input = &draft.encoder.input;
         let manifest = Manifest {
-            cluster_id: self.config.cluster_id.clone(),
+            cluster_id: format_study_id(
+                &self.config.cluster_id,
+                self.config.study.as_deref(),
+                self.rounds.get_ancestry().get_root().id,
+            ),
             site: self.config.site.clone(),
             base_version: input.base_version,
             tokens: input.tokens.clone(),

@@ -16,7 +16,7 @@ use super::prepare::{Prepared, SpoolMode};
 use super::{PreparedSubmission, Site, SubmissionInput};
 use crate::evaluations::send_report;
 use crate::privacy::{CAMPAIGN_STEP_COUNT, Charge, ChargeTerms, PrivacyLogEntry, Release, Withheld};
-use crate::{BudgetRequest, Result};
+use crate::{BudgetRequest, BudgetState, Result};
 
 impl Site {
     /// Applies the epsilon and the delta of `config` to later charges, where they are lower than the current ones.
@@ -31,7 +31,7 @@ impl Site {
             tracing::warn!("nothing is computed or charged, because the study is finished and backed up");
             return Ok(None);
         }
-        self.submitter.budget.plan_charge(terms, identifiers).await
+        self.submitter.budget.plan_charge(terms, self.rounds.get_root_id(), identifiers).await
     }
 
     /// Keeps later charges in memory until [`Self::release_charges`]. None of their results can be sent before that.
@@ -100,12 +100,24 @@ impl Site {
 
     /// Returns the charged or held reports of the version that was evaluated last.
     pub async fn list_charged_reports(&self) -> Result<Vec<MetricReport>> {
-        Ok(self.submitter.budget.get_state().await?.latest_reports)
+        Ok(self.get_own_results().await?.map(|state| state.latest_reports).unwrap_or_default())
+    }
+
+    /// Returns `None` if the charged results are those of a deleted study that had this one's name.
+    pub(super) async fn get_own_results(&self) -> Result<Option<BudgetState>> {
+        let state = self.submitter.budget.get_state().await?;
+        if state.root_id.is_some() && !self.rounds.has_position() {
+            self.rounds.refresh_round().await?;
+        }
+        Ok(Some(state).filter(|state| state.root_id == self.rounds.get_root_id()))
     }
 
     /// Leaves out the held reports, and returns the status of the last. Sending one again costs nothing.
     pub async fn send_charged_reports(&self) -> Result<ReportStatus> {
-        let (reports, mut status) = (self.submitter.budget.get_state().await?.charged_reports, ReportStatus::Withheld);
+        let (reports, mut status) = (
+            self.get_own_results().await?.map(|state| state.charged_reports).unwrap_or_default(),
+            ReportStatus::Withheld,
+        );
         match self.submitter.require_witness().await {
             Err(error) if error.get_api_code() == Some(ErrorCode::Released) => return Ok(ReportStatus::Refused),
             result => result?,

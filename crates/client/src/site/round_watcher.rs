@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use moefed_platform::process::{run_blocking, spawn};
 use moefed_protocol::api::{ClusterInfo, RoundInfo};
-use moefed_protocol::{Ancestry, FeatureLevel, ModelLayout, Version};
+use moefed_protocol::study::DEFAULT_STUDY_NAME;
+use moefed_protocol::{Ancestry, FeatureLevel, ModelLayout, TimelineId, Version};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
@@ -47,6 +48,9 @@ pub(super) struct RoundWatcher {
     connection: Arc<Connection>,
     directory: StateDirectory,
     study_directory: StateDirectory,
+    /// Has the files that are keyed by version. The default study's versions continue from its predecessor's, but a named
+    /// study that is created again begins at 0.
+    pub version_directory: StateDirectory,
     /// Every part of the site holds the watcher, so the lock outlives them all.
     pub directory_lock: Mutex<Option<Box<dyn Send + Sync>>>,
     pub training_configs: TrainingConfigs,
@@ -74,7 +78,9 @@ impl RoundWatcher {
         let study_directory = studies.current.clone();
         let cluster_info: Option<ClusterInfo> = study_directory.read_record(CLUSTER_FILE)?;
         let layout: Option<Arc<ModelLayout>> = study_directory.read_record(LAYOUT_FILE)?;
-        let high_water_mark: Version = directory.read_record(HIGH_WATER_MARK_FILE)?.unwrap_or_default();
+        let is_default = connection.study == DEFAULT_STUDY_NAME;
+        let version_directory = if is_default { &directory } else { &study_directory }.clone();
+        let high_water_mark: Version = version_directory.read_record(HIGH_WATER_MARK_FILE)?.unwrap_or_default();
         cluster_info.iter().for_each(|info| connection.set_cluster_info(info));
         let info_directory = study_directory.clone();
         connection.cluster_info_writer.get_or_init(|| {
@@ -104,6 +110,7 @@ impl RoundWatcher {
             connection,
             directory,
             study_directory,
+            version_directory,
         })
     }
 
@@ -176,7 +183,7 @@ impl RoundWatcher {
             let response = poll(must_wait.then_some(minimum.max(high_water_mark))).await?;
             let round = get_round(&response);
             let timeout = self.connection.options.timeout;
-            is_behind = round.version < high_water_mark;
+            is_behind = round.version < high_water_mark && !self.is_created_again(round);
             if !is_behind {
                 current_at = Instant::now();
                 self.observe_round(round).await?;
@@ -208,7 +215,7 @@ impl RoundWatcher {
     /// Stores what has changed, such as a restore. Fails if the cluster has another study than this site was opened with.
     async fn check_position(&self, round: &RoundInfo) -> Result<()> {
         // Outdated nodes may have answered.
-        if round.version < self.get_high_water_mark() {
+        if round.version < self.get_high_water_mark() && !self.is_created_again(round) {
             return Ok(());
         }
         let (stored, reported, limits) = (self.position.lock().clone(), Position::from_round(round)?, round.into());
@@ -257,7 +264,7 @@ impl RoundWatcher {
         run_blocking(move || {
             let mut durable = watcher.durable_high_water_mark.lock();
             if *durable < version {
-                watcher.directory.write_record(HIGH_WATER_MARK_FILE, &version, Durability::Durable)?;
+                watcher.version_directory.write_record(HIGH_WATER_MARK_FILE, &version, Durability::Durable)?;
                 *durable = version;
             }
             Ok(())
@@ -290,6 +297,16 @@ impl RoundWatcher {
 
     pub fn get_first_version(&self) -> Version {
         self.position.lock().as_ref().map(|position| position.origin.first_version).unwrap_or_default()
+    }
+
+    /// Tells a named study from an earlier one of the same name. It is `None` for the default study.
+    pub fn get_root_id(&self) -> Option<TimelineId> {
+        let position = self.position.lock();
+        position.as_ref().filter(|_| self.connection.study != DEFAULT_STUDY_NAME).map(|it| it.ancestry.get_root().id)
+    }
+
+    fn is_created_again(&self, round: &RoundInfo) -> bool {
+        self.get_root_id().is_some_and(|id| id != round.get_ancestry().get_root().id)
     }
 
     pub fn get_ancestry(&self) -> Ancestry {

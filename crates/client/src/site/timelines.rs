@@ -2,8 +2,9 @@
 //!
 //! A study's layout, cache, spool and receipts are in `timelines/ID/`, named by the timeline that began it. Those of the
 //! site's first study are in the state directory itself, where every release keeps them. A restore continues in its
-//! study's directory: the cache is addressed by hashes, and each receipt names its timeline. The high-water mark, the
-//! privacy log and the patients' budgets belong to no study.
+//! study's directory: the cache is addressed by hashes, and each receipt names its timeline. The default study's
+//! high-water mark, the privacy log and the patients' budgets belong to no timeline. For a named study, the state directory
+//! in this module is `studies/NAME/`, and the next study is one that was created again under that name.
 //!
 //! An open site never changes its study. It records the position that the cluster reports, and the next one opens that.
 

@@ -9,8 +9,9 @@ use moefed_client::{
     read_budget_summary, read_privacy_log, read_receipts,
 };
 use moefed_platform::OsFileSystem;
-use moefed_protocol::config::{DEFAULT_STUDY, SiteConfig};
+use moefed_protocol::config::SiteConfig;
 use moefed_protocol::privacy::PrivacyMode;
+use moefed_protocol::study::DEFAULT_STUDY_NAME;
 use serde_json::json;
 
 use super::SiteConfigOption;
@@ -55,7 +56,7 @@ pub fn print_log(context: &Context, option: &SiteConfigOption) -> Result<ExitSta
         let texts: Vec<_> = log.summary.iter().map(describe_summary).chain(entry_texts).collect();
         let text = if texts.is_empty() { "The log has no entries.".into() } else { texts.join("\n\n") };
         let mut text = format!("{text}\n\n{privacy}\n");
-        if budgets.study_epsilons.keys().any(|study| study != DEFAULT_STUDY) {
+        if budgets.study_epsilons.keys().any(|study| study != DEFAULT_STUDY_NAME) {
             text.extend(
                 budgets.study_epsilons.iter().map(|(study, it)| format!("Study {study}: up to epsilon {it}.\n")),
             );
@@ -69,7 +70,7 @@ pub fn print_log(context: &Context, option: &SiteConfigOption) -> Result<ExitSta
 }
 
 fn format_time_and_study(unix_ms: u64, study: &str) -> String {
-    if study == DEFAULT_STUDY { format_time(unix_ms) } else { format!("{}, study {study}", format_time(unix_ms)) }
+    if study == DEFAULT_STUDY_NAME { format_time(unix_ms) } else { format!("{}, study {study}", format_time(unix_ms)) }
 }
 
 fn describe_privacy_loss(max_epsilon: f64, has_exact_release: bool) -> String {

@@ -5,10 +5,10 @@ use std::collections::{BTreeSet, VecDeque};
 use std::io::ErrorKind;
 
 use moefed_platform::process::get_unix_millis;
-use moefed_protocol::Hash;
-use moefed_protocol::config::DEFAULT_STUDY;
 use moefed_protocol::evaluation::{MetricReport, check_metric_count};
 use moefed_protocol::privacy::{PrivacyConfig, SitePrivacy};
+use moefed_protocol::study::DEFAULT_STUDY_NAME;
+use moefed_protocol::{Hash, TimelineId};
 
 use super::charge::{BoundIncrease, Charge, ChargeCommit, Release};
 use super::directory::{BudgetDirectory, PatientKey};
@@ -110,15 +110,23 @@ impl StudyAccount {
     }
 
     pub fn get_state(&self) -> BudgetState {
-        let list_results = |record: &BudgetRecord| {
-            record.studies.get(&self.study).map(|it| (it.submissions.clone(), it.reports.clone())).unwrap_or_default()
-        };
-        let (charged_submissions, charged_reports) = list_results(&self.record);
-        let (mut held_submissions, latest_reports) =
-            list_results(self.allowance.as_ref().map_or(&self.record, |allowance| &allowance.record));
-        held_submissions.retain(|id| !charged_submissions.contains(id));
-        let is_witnessed = self.is_witnessed();
-        BudgetState { charged_submissions, held_submissions, charged_reports, latest_reports, is_witnessed }
+        let (empty_study, latest_record) =
+            (StudyRecord::default(), self.allowance.as_ref().map_or(&self.record, |it| &it.record));
+        let [charged, latest] =
+            [&self.record, latest_record].map(|it| it.studies.get(&self.study).unwrap_or(&empty_study));
+        BudgetState {
+            root_id: latest.root_id,
+            charged_submissions: charged.submissions.clone(),
+            held_submissions: latest
+                .submissions
+                .iter()
+                .filter(|id| !charged.submissions.contains(id))
+                .copied()
+                .collect(),
+            charged_reports: if charged.root_id == latest.root_id { charged.reports.clone() } else { Vec::new() },
+            latest_reports: latest.reports.clone(),
+            is_witnessed: self.is_witnessed(),
+        }
     }
 
     /// Reads what the other studies have written. A file that was lost, damaged or rolled back since the last read is
@@ -198,7 +206,7 @@ impl StudyAccount {
             return Ok(());
         }
         self.allowance = None;
-        if self.study != DEFAULT_STUDY && !self.record.is_shared() {
+        if self.study != DEFAULT_STUDY_NAME && !self.record.is_shared() {
             directory.check_no_earlier_release()?;
             let mut record = self.record.clone();
             record.studies.insert(self.study.clone(), StudyRecord::default());
@@ -220,13 +228,15 @@ impl StudyAccount {
         directory: &BudgetDirectory,
         key: &PatientKey,
         terms: ChargeTerms,
+        root_id: Option<TimelineId>,
         identifiers: &[Vec<u8>],
     ) -> Result<Option<Charge>> {
         terms.validate()?;
         let (lifetime_budget, budget) = (self.compute_lifetime_budget(), self.compute_study_budget());
         let Allowance { reservation, record, plans, .. } = self.allowance.as_mut().ok_or_else(create_plan_error)?;
         let (study, durable_study) = (record.get_study(&self.study), self.record.get_study(&self.study));
-        let Some((mut campaign, rule)) = advance_campaign(study.campaign.as_ref(), terms, budget, get_unix_millis())
+        let Some((mut campaign, rule)) =
+            advance_campaign(study.campaign.as_ref(), terms, root_id, budget, get_unix_millis())
         else {
             return Ok(None);
         };
@@ -294,7 +304,7 @@ impl StudyAccount {
         charge.apply_commit(&commit)?;
         let study = allowance.record.studies.entry(self.study.clone()).or_default();
         if let Release::Reports(reports) = &commit.release {
-            check_reports(&study.reports, reports)?;
+            check_reports(if study.root_id == charge.campaign.root_id { &study.reports } else { &[] }, reports)?;
         }
         let (max_epsilon, increase) = (Some(charge.compute_max_epsilon()), charge.joint_bound.increase);
         study.add_charge(patients, charge, commit.release);

@@ -16,7 +16,8 @@ use std::time::Duration;
 use moefed_platform::FileSystem;
 use moefed_platform::process::run_blocking;
 use moefed_protocol::Hash;
-use moefed_protocol::config::{DEFAULT_STUDY, SiteConfig};
+use moefed_protocol::config::SiteConfig;
+use moefed_protocol::study::DEFAULT_STUDY_NAME;
 use moefed_record::{decode_record, encode_record};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -245,7 +246,7 @@ impl BudgetDirectory {
     /// An earlier release takes only the default study's lock, and overwrites the record from its memory. It must have
     /// ended before the record is first shared, and cannot open it afterwards. Requires the lock.
     pub fn check_no_earlier_release(&self) -> Result<()> {
-        if self.try_open_study(DEFAULT_STUDY)?.is_none() || self.root.try_lock_file(LOCK_FILE)?.is_some() {
+        if self.try_open_study(DEFAULT_STUDY_NAME)?.is_none() || self.root.try_lock_file(LOCK_FILE)?.is_some() {
             return Ok(());
         }
         Err(ClientError::InvalidInput(format!(

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use moefed_platform::process::run_blocking;
 use moefed_platform::{FileSystem, Transport};
-use moefed_protocol::ErrorCode;
 use moefed_protocol::config::SiteConfig;
 use moefed_protocol::privacy::MergedNoise;
+use moefed_protocol::{ErrorCode, TimelineId};
 use parking_lot::Mutex;
 
 use super::account::StudyAccount;
@@ -103,14 +103,19 @@ impl LocalBudget {
     }
 
     /// Its time may depend on earlier passes, so it takes the lock only to create the site's key.
-    async fn plan_charge(&self, terms: ChargeTerms, identifiers: Vec<Vec<u8>>) -> Result<Option<Charge>> {
+    async fn plan_charge(
+        &self,
+        terms: ChargeTerms,
+        root_id: Option<TimelineId>,
+        identifiers: Vec<Vec<u8>>,
+    ) -> Result<Option<Charge>> {
         let (directory, key_hash) = (self.directory.clone(), self.account.lock().get_key_hash());
         let key = match run_blocking(move || directory.read_key(key_hash)).await? {
             Some(key) => key,
             None => self.directory.run_locked(move |directory| directory.load_key(key_hash)).await?,
         };
         let (directory, account) = (self.directory.clone(), self.account.clone());
-        run_blocking(move || account.lock().plan_charge(&directory, &key, terms, &identifiers)).await
+        run_blocking(move || account.lock().plan_charge(&directory, &key, terms, root_id, &identifiers)).await
     }
 }
 
@@ -129,8 +134,8 @@ impl BudgetService for LocalBudget {
                     self.witness_record(false).await?;
                 }
             }
-            BudgetRequest::PlanCharge { terms, identifiers } => {
-                return Ok(BudgetReply::Charge(self.plan_charge(terms, identifiers).await?.map(Box::new)));
+            BudgetRequest::PlanCharge { terms, root_id, identifiers } => {
+                return Ok(BudgetReply::Charge(self.plan_charge(terms, root_id, identifiers).await?.map(Box::new)));
             }
             BudgetRequest::CommitCharge(commit) => {
                 {

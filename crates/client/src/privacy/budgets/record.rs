@@ -5,9 +5,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use moefed_protocol::config::DEFAULT_STUDY;
 use moefed_protocol::evaluation::MetricReport;
-use moefed_protocol::{Hash, SubmissionId};
+use moefed_protocol::study::DEFAULT_STUDY_NAME;
+use moefed_protocol::{Hash, SubmissionId, TimelineId};
 use moefed_record::{RecordError, decode_message, decode_record, encode_record, split_record};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -35,6 +35,9 @@ pub(super) struct StudyRecord {
     pub submissions: Vec<SubmissionId>,
     /// Those of the latest evaluated version.
     pub reports: Vec<MetricReport>,
+    /// See [`super::BudgetState::root_id`].
+    #[serde(default)]
+    pub root_id: Option<TimelineId>,
 }
 
 impl StudyRecord {
@@ -47,6 +50,9 @@ impl StudyRecord {
             *self.spent_costs.entry(*patient).or_default() += cost;
         }
         self.max_spent_cost += charge.summed_bound.increase;
+        if std::mem::replace(&mut self.root_id, charge.campaign.root_id) != self.root_id {
+            self.reports.clear();
+        }
         if charge.kind != ChargeKind::Statistics {
             self.campaign = Some(charge.campaign);
         }
@@ -118,7 +124,7 @@ impl BudgetRecord {
             return decode_record(SHARED_FORMAT, encoded);
         };
         let SingleStudyHeader { key_hash, charge_count, charge_id } = decode_message(message)?;
-        let studies = [(DEFAULT_STUDY.into(), decode_message(message)?)].into();
+        let studies = [(DEFAULT_STUDY_NAME.into(), decode_message(message)?)].into();
         Ok(Self { key_hash, head: Head { charge_count, charge_id }, studies, ..Self::default() })
     }
 
@@ -127,8 +133,8 @@ impl BudgetRecord {
             return encode_record(SHARED_FORMAT, self);
         }
         let (key_hash, Head { charge_count, charge_id }) = (self.key_hash, self.head);
-        let StudyRecord { ref spent_costs, max_spent_cost, ref campaign, ref submissions, ref reports } =
-            self.get_study(DEFAULT_STUDY);
+        let StudyRecord { ref spent_costs, max_spent_cost, ref campaign, ref submissions, ref reports, root_id: _ } =
+            self.get_study(DEFAULT_STUDY_NAME);
         let record = SingleStudyRecord {
             key_hash,
             charge_count,
@@ -144,7 +150,7 @@ impl BudgetRecord {
 
     /// Returns whether anything but the default study's process has written the record.
     pub fn is_shared(&self) -> bool {
-        !self.excluded_patients.is_empty() || self.studies.keys().any(|study| study != DEFAULT_STUDY)
+        !self.excluded_patients.is_empty() || self.studies.keys().any(|study| study != DEFAULT_STUDY_NAME)
     }
 
     pub fn get_study(&self, study: &str) -> StudyRecord {

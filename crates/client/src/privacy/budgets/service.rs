@@ -3,9 +3,9 @@
 //! Requests and replies are serializable, so the service can be in another process. No reply holds the key, a hash of
 //! an identifier or another study's results, and no request can lower a planned cost or raise a budget.
 
-use moefed_protocol::SubmissionId;
 use moefed_protocol::evaluation::MetricReport;
 use moefed_protocol::privacy::MergedNoise;
+use moefed_protocol::{SubmissionId, TimelineId};
 use serde::{Deserialize, Serialize};
 
 use super::charge::{Charge, ChargeCommit};
@@ -24,6 +24,8 @@ pub enum BudgetRequest {
     /// Returns [`BudgetReply::Charge`]. The plan is valid until the study's next commit or `BeginRound`.
     PlanCharge {
         terms: ChargeTerms,
+        /// See [`BudgetState::root_id`].
+        root_id: Option<TimelineId>,
         identifiers: Vec<Vec<u8>>,
     },
     CommitCharge(Box<ChargeCommit>),
@@ -52,6 +54,9 @@ pub enum BudgetReply {
 /// What a study's charges have paid for.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BudgetState {
+    /// The root timeline of the named study that the results are of. A study that is created again under its name
+    /// continues the spending and the limit, but neither the campaign nor the results.
+    pub root_id: Option<TimelineId>,
     /// The latest ones, whose charges are durable.
     pub charged_submissions: Vec<SubmissionId>,
     pub held_submissions: Vec<SubmissionId>,
@@ -95,8 +100,13 @@ impl dyn BudgetService {
         }
     }
 
-    pub async fn plan_charge(&self, terms: ChargeTerms, identifiers: Vec<Vec<u8>>) -> Result<Option<Charge>> {
-        match self.call(BudgetRequest::PlanCharge { terms, identifiers }).await? {
+    pub async fn plan_charge(
+        &self,
+        terms: ChargeTerms,
+        root_id: Option<TimelineId>,
+        identifiers: Vec<Vec<u8>>,
+    ) -> Result<Option<Charge>> {
+        match self.call(BudgetRequest::PlanCharge { terms, root_id, identifiers }).await? {
             BudgetReply::Charge(charge) => Ok(charge.map(|charge| *charge)),
             _ => create_reply_error("charge"),
         }
