@@ -233,3 +233,5 @@ The reader's own two changes in `promises` were then read by another model, whic
 |---|---|
 | `checkpoint`: `presets_number_experts_across_layers_in_numeric_order` | The default layout no longer refuses Mixtral's, Qwen's and OLMoE's names. It must now give the same tensors as their presets. The advice `--preset NAME` is checked with a wrong preset, and for Switch with none |
 | `server`: `every_endpoint_admits_exactly_the_roles_...` | The new tag `invited site` admits none of the nine tokens |
+| `server`: `sites_reach_no_endpoint_that_shows_deltas_or_counts_of_others` | The list gains `GET /v1/studies` |
+| `server`: `shard_without_a_majority_delays_only_what_needs_it_...` | It assumed that the one replica which returns had the pending chunk, but an upload returns after two copies. It failed at seed 9 before studies were added, and at seed 1 after. It now waits for the third copy before the crash. Its assertions are unchanged |

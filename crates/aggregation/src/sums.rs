@@ -20,7 +20,7 @@ pub(crate) type ChunkKey = (SubmissionId, StripeIndex);
 
 #[derive(Default)]
 struct Budget {
-    limit_bytes: u64,
+    limit_bytes: AtomicU64,
     used_bytes: AtomicU64,
 }
 
@@ -34,7 +34,8 @@ impl Reservation {
     /// Returns false, and changes nothing, if the budget does not have `size_bytes`.
     fn try_resize(&mut self, size_bytes: usize) -> bool {
         let (Budget { limit_bytes, used_bytes }, size_bytes) = (&*self.budget, size_bytes as u64);
-        let resize = |total: u64| Some(total - self.size_bytes + size_bytes).filter(|total| total <= limit_bytes);
+        let limit_bytes = if size_bytes < self.size_bytes { u64::MAX } else { limit_bytes.load(Ordering::Relaxed) };
+        let resize = |total: u64| Some(total - self.size_bytes + size_bytes).filter(|total| *total <= limit_bytes);
         let fits = size_bytes == self.size_bytes
             || used_bytes.try_update(Ordering::Relaxed, Ordering::Relaxed, resize).is_ok();
         if fits {
@@ -130,7 +131,12 @@ pub struct RunningSums {
 
 impl RunningSums {
     pub fn new(budget_bytes: u64) -> Self {
-        Self { budget: Arc::new(Budget { limit_bytes: budget_bytes, ..Budget::default() }), ..Self::default() }
+        Self { budget: Arc::new(Budget { limit_bytes: budget_bytes.into(), ..Budget::default() }), ..Self::default() }
+    }
+
+    /// [`Self::begin_round`] frees the sums beyond a lower limit.
+    pub fn set_memory_limit(&self, limit_bytes: u64) {
+        self.budget.limit_bytes.store(limit_bytes, Ordering::Relaxed);
     }
 
     /// Returns the used part of the budget.
@@ -158,6 +164,10 @@ impl RunningSums {
     /// Empties each sum that is not yet for `round` and `policy`, and frees those that the previous round did not use.
     pub fn begin_round(&self, round: Version, policy: MergePolicy) {
         let mut table = self.table.lock();
+        // A freed sum's stripe is summed at the close.
+        while self.get_memory_bytes() > self.budget.limit_bytes.load(Ordering::Relaxed)
+            && table.sums.pop_last().is_some()
+        {}
         if (table.round, table.policy) == (round, policy) {
             return;
         }

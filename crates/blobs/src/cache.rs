@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lru::LruCache;
-use moefed_protocol::ApiError;
+use moefed_protocol::{ApiError, StudyIndex};
 use moefed_store::BlobKey;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -57,8 +57,9 @@ impl State {
     }
 }
 
+/// The entries of one study, within the capacity that all studies share.
 #[derive(Clone)]
-pub struct Cache(Arc<Mutex<State>>);
+pub struct Cache(Arc<Mutex<State>>, StudyIndex);
 
 /// Memory that the cache does not use until this is dropped.
 pub struct CacheReservation {
@@ -113,14 +114,21 @@ pub fn attach_reservation(data: Bytes, reservation: impl Send + 'static) -> Byte
 
 impl Cache {
     pub fn new(capacity_bytes: usize) -> Self {
-        Self(Arc::new(Mutex::new(State {
-            capacity_bytes,
-            pinned_entries: BTreeMap::new(),
-            evictable_entries: LruCache::unbounded(),
-            pinned_bytes: 0,
-            evictable_bytes: 0,
-            reserved_bytes: 0,
-        })))
+        Self(
+            Arc::new(Mutex::new(State {
+                capacity_bytes,
+                pinned_entries: BTreeMap::new(),
+                evictable_entries: LruCache::unbounded(),
+                pinned_bytes: 0,
+                evictable_bytes: 0,
+                reserved_bytes: 0,
+            })),
+            StudyIndex::DEFAULT,
+        )
+    }
+
+    pub fn select_study(&self, study: StudyIndex) -> Self {
+        Self(self.0.clone(), study)
     }
 
     /// Returns the value of `key`, which counts as `max_bytes` until it is loaded. A failed `load` is not cached.
@@ -130,6 +138,7 @@ impl Cache {
         max_bytes: usize,
         load: impl FnOnce() -> F,
     ) -> Result<Bytes, ApiError> {
+        let key = key.qualify(self.1);
         let (cell, pin) = self.pin_entry(key, max_bytes);
         let load_and_count = || async {
             // Boxed on a miss only. Inline, the nested loads made the future of every download 73 KB.
@@ -140,14 +149,14 @@ impl Cache {
 
     /// Returns a reference to `value` that pins its entry.
     pub fn insert_entry(&self, key: BlobKey, value: Bytes) -> Bytes {
-        let (cell, pin) = self.pin_entry(key, value.len());
+        let (cell, pin) = self.pin_entry(key.qualify(self.1), value.len());
         // A key determines its value, so one that is already present or loading is equal.
         let _ = cell.set(value.clone());
         attach_reservation(cell.get().cloned().unwrap_or(value), pin)
     }
 
     pub fn contains_key(&self, key: &BlobKey) -> bool {
-        let state = self.0.lock();
+        let (state, key) = (self.0.lock(), &key.qualify(self.1));
         state.pinned_entries.contains_key(key) || state.evictable_entries.contains(key)
     }
 
@@ -165,16 +174,16 @@ impl Cache {
 
     /// Makes `key` the next entry to be evicted, unless it is pinned.
     pub fn demote_entry(&self, key: &BlobKey) {
-        self.0.lock().evictable_entries.demote(key);
+        self.0.lock().evictable_entries.demote(&key.qualify(self.1));
     }
 
     pub fn list_evictable_keys(&self) -> Vec<BlobKey> {
-        self.0.lock().evictable_entries.iter().map(|(key, _)| *key).collect()
+        self.0.lock().evictable_entries.iter().filter_map(|(key, _)| key.unqualify(self.1)).collect()
     }
 
     /// Does nothing if `key` is pinned.
     pub fn evict_entry(&self, key: &BlobKey) {
-        self.update_state(|state| state.remove_evictable(key));
+        self.update_state(|state| state.remove_evictable(&key.qualify(self.1)));
     }
 
     pub fn get_cached_bytes(&self) -> usize {

@@ -70,6 +70,12 @@ pub struct Repairer {
     disk_report: Mutex<DiskReport>,
 }
 
+impl Drop for Repairer {
+    fn drop(&mut self) {
+        self.replica.store.withdraw_reserve();
+    }
+}
+
 impl Repairer {
     pub fn new(replica: Arc<Replica>, resources: NodeResources) -> Self {
         replica

@@ -152,10 +152,7 @@ impl Ledger {
 
     /// In a named study it does nothing, and the default study calls it after the entry.
     pub(crate) fn remove_empty_nodes(&mut self) {
-        let is_held = |node| {
-            self.iterate_studies()
-                .any(|(_, study)| study.placement.stripes.iter().any(|stripe| stripe.is_held_by(node)))
-        };
+        let is_held = |node| self.iterate_all_stripes().any(|stripe| stripe.is_held_by(node));
         let leaving_nodes = self.nodes.values().filter(|it| it.state == NodeState::Removing && self.is_default_study());
         for id in Vec::from_iter(leaving_nodes.map(|record| record.spec.id).filter(|node| !is_held(*node))) {
             let record = self.nodes.remove(&id).expect("the id is that of a member");

@@ -12,7 +12,7 @@ use moefed_protocol::limits::validate_name;
 use moefed_protocol::study::{
     DEFAULT_STUDY_NAME, MAX_STUDY_COUNT, NewStudy, StudyInfo, StudySource, StudyState, format_study_id,
 };
-use moefed_protocol::{ApiError, ErrorCode, Hash, StudyIndex, TimelineId, Version, quote_excerpt};
+use moefed_protocol::{ApiError, ErrorCode, Hash, StripePlacement, StudyIndex, TimelineId, Version, quote_excerpt};
 use moefed_record::hash_message;
 use serde::{Deserialize, Serialize};
 
@@ -90,14 +90,26 @@ impl Ledger {
 
     pub fn list_studies(&self, account: &Account) -> Vec<StudyInfo> {
         let studies = self.iterate_studies().filter(|(_, study)| study.is_member(account));
-        let describe_study = |(_, study): (_, &Self)| StudyInfo {
-            name: study.get_study_name().into(),
-            id: study.get_ancestry().get_root().id,
-            state: study.get_study_state(),
-            version: study.latest_version,
-            members: (account.spec.role != Role::Site).then(|| study.members.clone()),
+        let describe_study = |(_, study): (_, &Self)| {
+            let info = study.describe_study();
+            StudyInfo { members: info.members.filter(|_| account.spec.role != Role::Site), ..info }
         };
         studies.map(describe_study).collect()
+    }
+
+    pub fn describe_study(&self) -> StudyInfo {
+        StudyInfo {
+            name: self.get_study_name().into(),
+            id: self.get_ancestry().get_root().id,
+            state: self.get_study_state(),
+            version: self.latest_version,
+            members: Some(self.members.clone()),
+        }
+    }
+
+    /// Yields the placement of every stripe of every study.
+    pub fn iterate_all_stripes(&self) -> impl Iterator<Item = &StripePlacement> {
+        self.iterate_studies().flat_map(|(_, study)| study.placement.stripes.iter())
     }
 
     pub fn get_study_state(&self) -> StudyState {
@@ -129,6 +141,12 @@ impl Ledger {
                 .collect(),
             ..Self::default()
         }
+    }
+
+    /// The error is retryable, because the name may belong to a new study by now.
+    pub fn check_not_deleted(&self) -> Result<(), ApiError> {
+        let is_tombstone = !self.is_default_study() && !self.accounts.is_copy();
+        if is_tombstone { Err(ApiError::unavailable("the study has just been deleted")) } else { Ok(()) }
     }
 
     fn copy_cluster_state(&mut self, cluster: &Self) {

@@ -5,7 +5,7 @@
 //! | Request | Role | Response |
 //! |---|---|---|
 //! | `GET /v1/studies` | any | a [`StudyInfo`] for each study that the caller may read |
-//! | `POST /v1/studies` with a [`NewStudy`] | operator | 204; idempotent until the study publishes a version |
+//! | `POST /v1/studies` with a [`NewStudy`] | operator | its [`StudyInfo`]; idempotent until the study publishes a version |
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;

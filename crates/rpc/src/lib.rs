@@ -1,25 +1,28 @@
 //! The typed call between nodes: `POST /peer/<path>`, with a timeout and an [`ApiError`] as the refusal.
 //!
 //! A component declares each [`Method`] as a constant, and registers its handler with the node's [`Rpc`]. A request
-//! names its recipient, and any other node refuses it, because an address can pass to another node.
+//! names its recipient, and any other node refuses it, because an address can pass to another node. Each named study has
+//! its own handlers, under `/peer/studies/<index>/`.
 
 mod method;
 mod round_trips;
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
 use moefed_platform::{Lane, MaxConnectionCount, Transport, TransportError};
-use moefed_protocol::{ApiError, ErrorCode, NodeId, NodeSpec, quote_excerpt};
+use moefed_protocol::{ApiError, ErrorCode, NodeId, NodeSpec, StudyIndex, quote_excerpt};
 use parking_lot::RwLock;
 
 use crate::method::Envelope;
 pub use crate::method::{Method, Payload};
 pub use crate::round_trips::RoundTrips;
 
+const STUDY_PREFIX: &str = "/peer/studies/";
 const RECIPIENT_HEADER: &str = "moefed-recipient";
 /// With Linux's default send buffer a connection carries about 3 MB in a round trip, which is 750 MB/s at this one.
 const ROUND_TRIP_PER_CONNECTION: Duration = Duration::from_millis(4);
@@ -60,11 +63,13 @@ type Handler = Box<dyn Fn(&Rpc, Payload) -> Result<ResponseFuture, ApiError> + S
 /// Sends one node's calls, and serves those of the others.
 pub struct Rpc {
     pub node_id: NodeId,
-    pub round_trips: RoundTrips,
+    pub round_trips: Arc<RoundTrips>,
+    study: StudyIndex,
     cluster_id: String,
     address: String,
     transport: Arc<dyn Transport>,
     handlers: RwLock<Vec<(&'static str, Handler)>>,
+    studies: RwLock<BTreeMap<StudyIndex, Weak<Rpc>>>,
 }
 
 impl Rpc {
@@ -72,12 +77,36 @@ impl Rpc {
         let (cluster_id, address) = (cluster_id.into(), address.into());
         Arc::new(Self {
             node_id,
-            round_trips: RoundTrips::default(),
+            round_trips: Arc::default(),
+            study: StudyIndex::DEFAULT,
             cluster_id,
             address,
             transport,
             handlers: RwLock::default(),
+            studies: RwLock::default(),
         })
+    }
+
+    /// Returns the means to call, and to register, the handlers of `study`.
+    pub fn create_study_rpc(&self, study: StudyIndex) -> Arc<Self> {
+        Arc::new(Self {
+            node_id: self.node_id,
+            round_trips: self.round_trips.clone(),
+            study,
+            cluster_id: self.cluster_id.clone(),
+            address: self.address.clone(),
+            transport: self.transport.clone(),
+            handlers: RwLock::default(),
+            studies: RwLock::default(),
+        })
+    }
+
+    /// Passes the requests for the study of `rpc` to it, until it is dropped. All its handlers must be registered, because
+    /// callers take `not_found` as an answer.
+    pub fn serve_study(&self, rpc: &Arc<Self>) {
+        let mut studies = self.studies.write();
+        studies.retain(|_, rpc| rpc.strong_count() > 0);
+        studies.insert(rpc.study, Arc::downgrade(rpc));
     }
 
     /// A call to this node bypasses the network. After an error the recipient may have executed the request.
@@ -92,7 +121,10 @@ impl Rpc {
         let (cluster_id, sender_address) = (Some(self.cluster_id.clone()), self.address.clone());
         let envelope = Envelope { cluster_id, sender_address, recipient_id: node_id, recipient: node_id, request };
         let Payload { path_suffix, body } = (method.encode_request)(envelope);
-        let path = format!("/peer/{}{path_suffix}", method.path);
+        let path = match self.study {
+            StudyIndex::DEFAULT => format!("/peer/{}{path_suffix}", method.path),
+            study => format!("{STUDY_PREFIX}{study}/{}{path_suffix}", method.path),
+        };
         let response = if node_id.map_or(address == self.address, |node_id| node_id == self.node_id) {
             self.dispatch_request(&path, body)?.err_into().left_future()
         } else {
@@ -141,9 +173,22 @@ impl Rpc {
 
     /// Decodes a request for this node, and returns its handler's future.
     pub fn dispatch_request(&self, path: &str, body: Bytes) -> Result<ResponseFuture, ApiError> {
+        let Some((study, path)) = path.strip_prefix(STUDY_PREFIX).and_then(|suffix| suffix.split_once('/')) else {
+            return self.call_handler(path.strip_prefix("/peer/").unwrap_or_default(), body);
+        };
+        match study.parse().ok() {
+            Some(study) if study == self.study => self.call_handler(path, body),
+            study => {
+                let rpc = study.and_then(|study| self.studies.read().get(&study)?.upgrade());
+                rpc.ok_or_else(|| ApiError::unavailable("the node does not run this study"))?.call_handler(path, body)
+            }
+        }
+    }
+
+    fn call_handler(&self, path: &str, body: Bytes) -> Result<ResponseFuture, ApiError> {
         let handlers = self.handlers.read();
         let results = handlers.iter().filter_map(|(method_path, handler)| {
-            let path_suffix = path.strip_prefix("/peer/")?.strip_prefix(method_path)?;
+            let path_suffix = path.strip_prefix(method_path)?;
             let is_match = path_suffix.is_empty() || method_path.ends_with('/');
             is_match.then(|| handler(self, Payload { path_suffix: path_suffix.into(), body: body.clone() }))
         });

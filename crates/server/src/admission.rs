@@ -2,6 +2,8 @@
 //!
 //! Uploads and downloads each have a budget, and both also stop when the shard's buffer memory is in use. Nothing waits
 //! here for longer than [`RESERVE_TIMEOUT`], so a full budget cannot cause a deadlock.
+//!
+//! The studies share each budget. Half of it is divided equally among them, and no study can take another's part of that.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,7 +13,7 @@ use moefed_blobs::Cache;
 use moefed_platform::process::generate_random_u64;
 use moefed_protocol::config::NodeResources;
 use moefed_protocol::limits::MAX_STRIPE_BYTES;
-use moefed_protocol::{ApiError, ErrorCode};
+use moefed_protocol::{ApiError, ErrorCode, StudyIndex};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
@@ -51,7 +53,7 @@ pub(crate) struct Admission {
     pub submission_requests: RateLimiter,
     /// Reads of the round, versions, placement and layout.
     pub metadata_requests: RateLimiter,
-    pub connection_limit: ConnectionLimit,
+    pub connection_limit: Arc<ConnectionLimit>,
     /// Pages of receipts, each of which reads hundreds of archive records.
     pub receipt_requests: RateLimiter,
     /// When this node last refused a begin for lack of disk space.
@@ -77,12 +79,32 @@ impl Admission {
             let cache = cache.clone();
             ByteBudget::new(name, capacity_bytes, move || cache.get_admissible_bytes() as u64)
         };
+        let budgets = [
+            create_budget(UPLOAD_SETTING, resources.upload_memory_bytes),
+            create_budget(DOWNLOAD_SETTING, resources.download_memory_bytes),
+            ByteBudget::new("memory for waiting requests", LEDGER_WAIT_BYTES, || u64::MAX),
+            ByteBudget::new("memory for unread responses", JSON_RESPONSE_BYTES, || u64::MAX),
+        ];
+        Self::from_budgets(budgets, Arc::default())
+    }
+
+    /// A site has separate rate limits in each study.
+    pub fn create_study_admission(&self, study: StudyIndex) -> Self {
+        let budgets = [&self.uploads, &self.downloads, &self.ledger_waits, &self.json_responses];
+        Self::from_budgets(
+            budgets.map(|budget| ByteBudget::join_pool(budget.pool.clone(), study)),
+            self.connection_limit.clone(),
+        )
+    }
+
+    fn from_budgets(budgets: [Arc<ByteBudget>; 4], connection_limit: Arc<ConnectionLimit>) -> Self {
+        let [uploads, downloads, ledger_waits, json_responses] = budgets;
         Self {
-            uploads: create_budget(UPLOAD_SETTING, resources.upload_memory_bytes),
-            downloads: create_budget(DOWNLOAD_SETTING, resources.download_memory_bytes),
-            ledger_waits: ByteBudget::new("memory for waiting requests", LEDGER_WAIT_BYTES, || u64::MAX),
-            json_responses: ByteBudget::new("memory for unread responses", JSON_RESPONSE_BYTES, || u64::MAX),
-            connection_limit: ConnectionLimit::default(),
+            uploads,
+            downloads,
+            ledger_waits,
+            json_responses,
+            connection_limit,
             submission_requests: RateLimiter::new("submission", 20, 60),
             metadata_requests: RateLimiter::new("metadata", 100, 300),
             receipt_requests: RateLimiter::new("receipt", 2, 10),
@@ -92,13 +114,22 @@ impl Admission {
     }
 }
 
+/// One study's use of a pool.
 pub(crate) struct ByteBudget {
+    pool: Arc<BytePool>,
+    study: StudyIndex,
+    waiter_permits: Semaphore,
+}
+
+type PoolUsage = BTreeMap<StudyIndex, BudgetUsage>;
+
+struct BytePool {
     name: &'static str,
     capacity_bytes: u64,
     /// Returns the free part of the buffer memory, which all budgets share.
     get_admissible_bytes: Box<dyn Fn() -> u64 + Send + Sync>,
-    usage: Mutex<BudgetUsage>,
-    waiter_permits: Semaphore,
+    /// Has an entry for each budget.
+    usage: Mutex<PoolUsage>,
 }
 
 #[derive(Default)]
@@ -129,23 +160,39 @@ impl ByteBudget {
         capacity_bytes: u64,
         get_admissible_bytes: impl Fn() -> u64 + Send + Sync + 'static,
     ) -> Arc<Self> {
-        let (get_admissible_bytes, waiter_permits) = (Box::new(get_admissible_bytes), Semaphore::new(MAX_WAITER_COUNT));
-        Arc::new(Self { name, capacity_bytes, get_admissible_bytes, usage: Mutex::default(), waiter_permits })
+        let get_admissible_bytes = Box::new(get_admissible_bytes);
+        let pool = BytePool { name, capacity_bytes, get_admissible_bytes, usage: Mutex::default() };
+        Self::join_pool(pool.into(), StudyIndex::DEFAULT)
     }
 
+    fn join_pool(pool: Arc<BytePool>, study: StudyIndex) -> Arc<Self> {
+        pool.usage.lock().insert(study, BudgetUsage::default());
+        Arc::new(Self { pool, study, waiter_permits: Semaphore::new(MAX_WAITER_COUNT) })
+    }
+
+    /// Counts all studies.
     pub fn get_reserved_bytes(&self) -> u64 {
-        self.usage.lock().total_bytes
+        self.pool.usage.lock().values().map(|usage| usage.total_bytes).sum()
     }
 
     pub fn is_half_free(&self) -> bool {
-        let usage = self.usage.lock();
-        usage.total_bytes <= self.get_free_bytes(&usage).0
+        let usages = self.pool.usage.lock();
+        usages[&self.study].total_bytes <= self.get_free_bytes(&usages).0
     }
 
     /// Returns the bytes that may still be reserved, and the name of the limit that determines them.
-    fn get_free_bytes(&self, usage: &BudgetUsage) -> (u64, &'static str) {
-        let shared_bytes = (self.get_admissible_bytes)().max(GUARANTEED_BYTES.saturating_sub(usage.total_bytes));
-        (self.capacity_bytes - usage.total_bytes, self.name).min((shared_bytes, "buffer_memory_bytes"))
+    fn get_free_bytes(&self, usages: &PoolUsage) -> (u64, &'static str) {
+        let BytePool { name, capacity_bytes, get_admissible_bytes, .. } = &*self.pool;
+        let (own_bytes, part_bytes) = (usages[&self.study].total_bytes, capacity_bytes / 2 / usages.len() as u64);
+        let count_bytes = |min_bytes: u64| {
+            let other_usages = usages.iter().filter(|(study, _)| **study != self.study);
+            own_bytes + other_usages.map(|(_, usage)| usage.total_bytes.max(min_bytes)).sum::<u64>()
+        };
+        // A study that was created during an overload gets its part as soon as any request ends.
+        let unused_part_bytes = part_bytes.saturating_sub(own_bytes).min(capacity_bytes - count_bytes(0));
+        let free_bytes = capacity_bytes.saturating_sub(count_bytes(part_bytes)).max(unused_part_bytes);
+        let shared_bytes = get_admissible_bytes().max(GUARANTEED_BYTES.saturating_sub(own_bytes));
+        (free_bytes, *name).min((shared_bytes, "buffer_memory_bytes"))
     }
 
     /// Returns the name of the exhausted limit as its error. An account's first reservation may exceed its share, so that
@@ -155,13 +202,15 @@ impl ByteBudget {
         account: &Arc<str>,
         size_bytes: usize,
     ) -> Result<Reservation, &'static str> {
-        let size_bytes = (size_bytes as u64).clamp(MIN_RESERVATION_BYTES, self.capacity_bytes);
-        let mut usage = self.usage.lock();
-        let (free_bytes, limit_name) = self.get_free_bytes(&usage);
+        let size_bytes = (size_bytes as u64).clamp(MIN_RESERVATION_BYTES, self.pool.capacity_bytes);
+        let mut usages = self.pool.usage.lock();
+        let (free_bytes, limit_name) = self.get_free_bytes(&usages);
+        let is_unused = usages.values().all(|usage| usage.total_bytes == 0);
+        let usage = usages.get_mut(&self.study).expect("a budget has an entry");
         let limit_bytes = match usage.account_bytes.get(account) {
             Some(held_bytes) => (free_bytes / SHARE_DIVISOR).saturating_sub(*held_bytes),
             // A body of 64 MiB may exceed all of a small buffer memory, and would otherwise be refused forever.
-            None if usage.total_bytes == 0 => self.capacity_bytes,
+            None if is_unused => self.pool.capacity_bytes,
             None => free_bytes,
         };
         if size_bytes > limit_bytes {
@@ -194,9 +243,16 @@ impl ByteBudget {
     }
 }
 
+impl Drop for ByteBudget {
+    fn drop(&mut self) {
+        self.pool.usage.lock().remove(&self.study);
+    }
+}
+
 impl Drop for Reservation {
     fn drop(&mut self) {
-        let mut usage = self.budget.usage.lock();
+        let mut usages = self.budget.pool.usage.lock();
+        let usage = usages.get_mut(&self.budget.study).expect("a budget has an entry");
         usage.total_bytes -= self.size_bytes;
         let held_bytes = usage.account_bytes.get_mut(&self.account).expect("a reservation has an entry");
         *held_bytes -= self.size_bytes;
@@ -261,7 +317,21 @@ mod tests {
         assert_eq!(budget.get_reserved_bytes(), 64 << 20);
         drop((flood, others));
         assert_eq!(budget.get_reserved_bytes(), 0);
-        assert!(budget.usage.lock().account_bytes.is_empty());
+        assert!(budget.pool.usage.lock()[&StudyIndex::DEFAULT].account_bytes.is_empty());
+    }
+
+    #[test]
+    fn overloaded_study_leaves_another_its_part_until_that_is_deleted() {
+        let overloaded = ByteBudget::new("upload_memory_bytes", 64 << 20, || u64::MAX);
+        let other = ByteBudget::join_pool(overloaded.pool.clone(), StudyIndex(1));
+        let reserve_all = |budget: &Arc<ByteBudget>| {
+            let reserve = |index| budget.try_reserve_bytes(&format!("site-{index}").into(), CHUNK_BYTES).ok();
+            Vec::from_iter((0..100).filter_map(reserve))
+        };
+        let flood = reserve_all(&overloaded);
+        assert_eq!((flood.len(), reserve_all(&other).len()), (48, 16));
+        drop((flood, other));
+        assert_eq!(reserve_all(&overloaded).len(), 64);
     }
 
     #[test]

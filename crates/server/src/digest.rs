@@ -19,15 +19,12 @@ impl StateDigest {
     }
 }
 
-/// A log index, with the state after that entry and the records that it archived.
+/// A log index, with the state of the entry's study after it and the records that it archived.
 pub(crate) type DigestInput = (u64, Ledger, ArchiveRecords);
 
 /// Depends on the entry alone, so that a diverged node hashes at the same indexes as the others.
 pub(crate) fn is_digest_due(operation: &Operation) -> bool {
     use Operation::{CheckDeadline, ExecuteAction, PublishRound, RaiseFeatureLevel};
-    if let Operation::CheckToken { operation, .. } = operation {
-        return is_digest_due(operation);
-    }
     matches!(operation, CheckDeadline { .. } | PublishRound { .. } | ExecuteAction { .. } | RaiseFeatureLevel { .. })
 }
 

@@ -11,7 +11,7 @@ use moefed_ledger::Ledger;
 use moefed_platform::FileSystem;
 use moefed_platform::process::{abort_process, run_blocking, run_compute, spawn};
 use moefed_protocol::config::NodeConfig;
-use moefed_protocol::{ApiError, Hash};
+use moefed_protocol::{ApiError, Hash, StudyIndex};
 use moefed_record::hash_message;
 use tokio::time::sleep;
 
@@ -46,6 +46,7 @@ pub(crate) fn is_version_check_due(context: &NodeContext) -> bool {
 /// can equal the restored cluster's, so Raft does not replace it.
 pub(crate) async fn check_latest_version(context: &NodeContext) -> Result<(), ApiError> {
     let compare_versions = async || {
+        let context = &context.find_study_context(StudyIndex::DEFAULT).unwrap_or_else(|| context.clone());
         context.ledger.wait_for_barrier().await?;
         let leader_id = context.ledger.consensus.get_status().leader;
         let leader = context

@@ -71,7 +71,11 @@ pub(crate) async fn check_former_nodes(context: &NodeContext, restore: &Restore)
 
 /// Fails if this node's cluster has been superseded, according to a notice or to the client's `restored_version`.
 pub(crate) fn check_client_restore(context: &NodeContext, restored_version: Version) -> Result<(), ApiError> {
-    if restored_version > Version(0) && is_older_than_restore(context, restored_version) {
+    // A client may know the restore of a deleted study whose name this one has.
+    let get_version =
+        if context.is_default_study() { Ledger::get_restored_version } else { Ledger::get_last_restored_version };
+    let is_older = |ledger: &Ledger| ledger.get_layout().is_some() && get_version(ledger) < Some(restored_version);
+    if restored_version > Version(0) && context.ledger.read_cluster(is_older) {
         return Err(create_superseded_error(restored_version));
     }
     if let Some(version) = context.peer_filter.get_min_restored_version()
@@ -97,7 +101,7 @@ pub(crate) fn check_configured_nodes(context: &NodeContext) -> Result<(), ApiErr
         return Ok(());
     }
     let configured_nodes = &context.config.nodes;
-    context.ledger.read(|ledger| {
+    context.ledger.read_cluster(|ledger| {
         let iterate_voters = || ledger.iterate_nodes().filter(|node| node.is_voter);
         let unlisted_count = iterate_voters().filter(|voter| !configured_nodes.contains(&voter.spec)).count();
         if 2 * unlisted_count > iterate_voters().count()
@@ -132,18 +136,18 @@ async fn confirm_configured_nodes(context: &NodeContext) -> io::Result<()> {
 
 /// A node that has not applied its first command cannot tell, and may be of a later incarnation.
 fn is_older_than_restore(context: &NodeContext, version: Version) -> bool {
-    context.ledger.read(|ledger| ledger.get_layout().is_some() && ledger.get_restored_version() < Some(version))
+    context.ledger.read_cluster(|ledger| ledger.get_layout().is_some() && ledger.get_restored_version() < Some(version))
 }
 
 pub(crate) async fn send_notices(context: NodeContext) {
     let mut applied = context.ledger.consensus.subscribe_applied();
-    while context.ledger.read(|ledger| ledger.get_layout().is_none()) && applied.changed().await.is_ok() {}
-    if context.ledger.read(|ledger| context.config.nodes.iter().any(|node| !ledger.is_node_id_used(node.id)))
+    while context.ledger.read_cluster(|ledger| ledger.get_layout().is_none()) && applied.changed().await.is_ok() {}
+    if context.ledger.read_cluster(|ledger| context.config.nodes.iter().any(|node| !ledger.is_node_id_used(node.id)))
         && let Err(error) = confirm_configured_nodes(&context).await
     {
         tracing::warn!(%error, "cannot write {CONFIRMED_NODES_PATH}");
     }
-    let Some(version) = context.ledger.read(Ledger::get_restored_version) else { return };
+    let Some(version) = context.ledger.read_cluster(Ledger::get_restored_version) else { return };
     loop {
         for (address, member) in list_recipients(&context) {
             let notice = RestoreNotice { incarnation: context.peer_filter.get_incarnation(), version, member };
@@ -156,7 +160,7 @@ pub(crate) async fn send_notices(context: NodeContext) {
 /// The leader notifies the nodes that are down. Without a leader, restarted voters notify the minority that they await.
 fn list_recipients(context: &NodeContext) -> Vec<(String, Option<NodeId>)> {
     let (status, view) = (context.ledger.consensus.get_status(), context.view.get_current());
-    context.ledger.read(|ledger| {
+    context.ledger.read_cluster(|ledger| {
         let iterate_members = || ledger.iterate_nodes().map(|node| &node.spec);
         let silent_members = iterate_members().filter(|node| {
             (status.is_leader && view.down_nodes.contains(&node.id))
@@ -177,7 +181,7 @@ pub(crate) async fn handle_notice(context: NodeContext, body: Bytes) -> Result<(
         return Ok(());
     }
     let has_persisted = context.peer_filter.first_notice_at.get_or_init(Instant::now).elapsed() >= MIN_NOTICE_DURATION;
-    let has_no_ledger = context.ledger.read(|ledger| ledger.get_layout().is_none());
+    let has_no_ledger = context.ledger.read_cluster(|ledger| ledger.get_layout().is_none());
     if !(is_older_than_restore(&context, version) || (has_no_ledger && has_persisted)) {
         return Ok(());
     }

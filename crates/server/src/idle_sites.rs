@@ -105,7 +105,7 @@ impl RecentSyncs {
                 })
             })
         };
-        let is_active = |site: &str| ledger.get_account(site).is_ok_and(|account| account.check_active().is_ok());
+        let is_active = |site: &str| ledger.check_site(site).is_ok();
         let sites = self.sites.lock();
         sites
             .iter()

@@ -2,12 +2,14 @@
 //!
 //! A client's request passes through `api` (authentication, `admission`, a handler) to `replicated_ledger` or to the
 //! shard. Other nodes' requests enter through `peer`. On the ledger leader, `controller` closes and publishes rounds
-//! and keeps `cluster_view` and the placement current. `runtime` alone touches the operating system directly.
+//! and keeps `cluster_view` and the placement current. Each study has its own instance of all these, which
+//! `studies` starts. `runtime` alone touches the operating system directly.
 
 mod admission;
 mod api;
 mod certificates;
 mod cgroup;
+mod cluster_ledger;
 mod cluster_view;
 mod connection_limit;
 mod controller;
@@ -41,6 +43,7 @@ mod shutdown;
 mod slow_nodes;
 mod startup;
 mod status;
+mod studies;
 mod upload_activity;
 
 pub use api::build_openapi;

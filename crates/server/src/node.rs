@@ -1,13 +1,17 @@
 //! The components of a node, which its handlers and background tasks share. No component imports this module.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::ops::Deref;
+use std::sync::{Arc, Weak};
 
+use moefed_blobs::PeerHealth;
 use moefed_consensus::Member;
 use moefed_ledger::Ledger;
 use moefed_platform::FileSystem;
 use moefed_protocol::config::NodeConfig;
-use moefed_protocol::{NodeId, NodeSpec};
+use moefed_protocol::{NodeId, NodeSpec, StudyIndex};
 use moefed_rpc::Rpc;
+use tokio::sync::watch;
 
 use crate::admission::Admission;
 use crate::certificates::KnownExpiries;
@@ -25,14 +29,28 @@ use crate::shard::Shard;
 use crate::shutdown::Shutdown;
 use crate::upload_activity::UploadActivity;
 
+/// What a handler or a task has: one study's components and, through [`Deref`], the node's.
 pub(crate) type NodeContext = Arc<Components>;
 
-pub(crate) struct Components {
+/// What all studies on a node share.
+pub(crate) struct NodeComponents {
     pub config: NodeConfig,
     pub file_system: Arc<dyn FileSystem>,
+    pub peer_filter: Arc<PeerFilter>,
+    pub metrics: RequestMetrics,
+    pub known_expiries: KnownExpiries,
+    pub shutdown: Shutdown,
+    pub data_path: DataPathMonitor,
+    /// The start of [`crate::probes::NodeReport::write_blocked_duration`].
+    pub write_blocked_since: parking_lot::Mutex<Option<tokio::time::Instant>>,
+    /// The studies that run on this node.
+    pub study_contexts: parking_lot::RwLock<BTreeMap<StudyIndex, Weak<Components>>>,
+}
+
+pub(crate) struct Components {
+    pub node: Arc<NodeComponents>,
     /// Sends through `peer_filter`.
     pub rpc: Arc<Rpc>,
-    pub peer_filter: Arc<PeerFilter>,
     pub ledger: Arc<ReplicatedLedger>,
     pub shard: Shard,
     pub view: ViewTracker,
@@ -43,19 +61,62 @@ pub(crate) struct Components {
     pub upload_activity: UploadActivity,
     pub recent_syncs: RecentSyncs,
     pub hold_requests: HoldRequests,
-    pub metrics: RequestMetrics,
-    pub known_expiries: KnownExpiries,
-    pub shutdown: Shutdown,
-    pub data_path: DataPathMonitor,
-    /// The start of [`crate::probes::NodeReport::write_blocked_duration`].
-    pub write_blocked_since: parking_lot::Mutex<Option<tokio::time::Instant>>,
+}
+
+impl Deref for Components {
+    type Target = NodeComponents;
+
+    fn deref(&self) -> &NodeComponents {
+        &self.node
+    }
+}
+
+impl NodeComponents {
+    /// Returns the default study's first.
+    pub fn list_study_contexts(&self) -> Vec<NodeContext> {
+        self.study_contexts.read().values().filter_map(Weak::upgrade).collect()
+    }
+
+    pub fn find_study_context(&self, study: StudyIndex) -> Option<NodeContext> {
+        self.study_contexts.read().get(&study)?.upgrade()
+    }
 }
 
 impl Components {
+    pub fn create_context(
+        node: Arc<NodeComponents>,
+        ledger: Arc<ReplicatedLedger>,
+        rpc: Arc<Rpc>,
+        admission: Admission,
+        start_shard: impl FnOnce(watch::Receiver<PeerHealth>) -> Shard,
+    ) -> NodeContext {
+        let view = ViewTracker::default();
+        let context = Arc::new(Self {
+            shard: start_shard(view.subscribe_health()),
+            responses: Default::default(),
+            recent_rounds: Default::default(),
+            load: Default::default(),
+            upload_activity: Default::default(),
+            recent_syncs: Default::default(),
+            hold_requests: Default::default(),
+            node,
+            rpc,
+            ledger,
+            view,
+            admission,
+        });
+        context.study_contexts.write().insert(context.ledger.study, Arc::downgrade(&context));
+        context
+    }
+
+    pub fn is_default_study(&self) -> bool {
+        self.ledger.study == StudyIndex::DEFAULT
+    }
+
     /// Returns the ledger's nodes, and the removed nodes that Raft's membership still contains. While this node has no
     /// ledger, returns the nodes of its configuration.
     pub fn list_nodes(&self) -> Vec<NodeSpec> {
-        self.ledger.read(|ledger| {
+        self.ledger.read_cluster(|ledger| {
             let mut nodes = Vec::from_iter(ledger.iterate_nodes().map(|node| node.spec.clone()));
             if nodes.is_empty() {
                 return self.config.nodes.clone();

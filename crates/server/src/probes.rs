@@ -107,19 +107,34 @@ pub(crate) struct Probe {
     /// Why the node refuses every client.
     #[serde(default)]
     pub fencing_error: Option<String>,
+    /// The other open studies of which the node has yet to fetch or verify blobs.
+    #[serde(default)]
+    pub incomplete_study_count: usize,
+}
+
+fn has_all_blobs(shard: &ShardReport, disk: &DiskReport) -> bool {
+    (shard.is_reconciled || (disk.lost_blob_count > 0 && shard.missing_blob_count == disk.lost_blob_count))
+        && disk.unverified_blob_count <= disk.unverified_history_count
+}
+
+fn count_incomplete_studies(context: &NodeContext) -> usize {
+    let studies = context.ledger.read_cluster(|cluster| {
+        let studies = cluster.iterate_studies().filter(|(index, it)| *index != context.ledger.study && it.is_open());
+        Vec::from_iter(studies.map(|(index, _)| index))
+    });
+    let is_complete = |it: NodeContext| has_all_blobs(&it.shard.get_report(), &it.shard.get_disk_report());
+    studies.into_iter().filter(|study| !context.find_study_context(*study).is_some_and(is_complete)).count()
 }
 
 impl Probe {
     pub fn is_ready(&self) -> bool {
         let NodeReport { consensus, shard, disk, .. } = &self.report;
-        let has_all_blobs =
-            shard.is_reconciled || (disk.lost_blob_count > 0 && shard.missing_blob_count == disk.lost_blob_count);
         self.has_quorum
             && self.fencing_error.is_none()
             && consensus.has_settled_role
             && self.report.can_write()
-            && has_all_blobs
-            && disk.unverified_blob_count <= disk.unverified_history_count
+            && has_all_blobs(shard, disk)
+            && self.incomplete_study_count == 0
     }
 }
 
@@ -195,7 +210,7 @@ pub(crate) fn build_report(context: &NodeContext) -> NodeReport {
     let mut report = NodeReport {
         disk,
         write_blocked_duration: None,
-        data_path: context.ledger.read(|ledger| context.data_path.get_status(ledger)),
+        data_path: context.ledger.read_cluster(|ledger| context.data_path.get_status(ledger)),
         account_holds: context.hold_requests.list_recent_holds(),
         shard,
         consensus,
@@ -224,6 +239,7 @@ pub(crate) async fn build_probe(context: &NodeContext) -> Probe {
         exceeded_connection_limit: context.admission.connection_limit.get_exceeded_limit(),
         uploading_sites: context.load.uploads.list_sites(),
         fencing_error: check_not_fenced(context).err().map(|error| error.message),
+        incomplete_study_count: count_incomplete_studies(context),
         certificates: read_expiries(context).await,
         report: build_report(context),
     }

@@ -203,8 +203,9 @@ fn describe_full_voters(probes: &NodeProbes) -> Option<String> {
 
 fn describe_ledger(ledger: &Ledger, probes: &NodeProbes) -> Option<String> {
     if probes.find_leader().is_some() {
+        let subject = if ledger.is_default_study() { "cluster" } else { "study" };
         let import = (!ledger.is_open())
-            .then(|| "The cluster is not open: the import of its model has not finished.".to_owned());
+            .then(|| format!("The {subject} is not open: the import of its model has not finished."));
         return describe_full_voters(probes).or(import);
     }
     let statuses = || probes.iterate_probes().map(|(_, probe)| &probe.report.consensus);

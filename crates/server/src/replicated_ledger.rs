@@ -1,260 +1,116 @@
-//! The ledger on top of consensus: proposals, local reads, read barriers and the archive.
+//! One study's part of the replicated ledger: proposals, local reads and the archive.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
+use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use moefed_consensus::{Consensus, ConsensusError, Member, StateMachine};
-use moefed_ledger::archive::{ArchiveRecords, SiteHistories, decode_value, format_history_key, format_manifest_key};
-use moefed_ledger::{Command, Ledger, Operation, Outcome, ReleaseCounts, Response};
+use futures::future::BoxFuture;
+use moefed_consensus::{Consensus, ConsensusError};
+use moefed_ledger::archive::{
+    SiteHistories, decode_value, format_history_key, format_manifest_key, format_study_key, parse_study_key,
+};
+use moefed_ledger::{Command, Ledger, Operation, Outcome, Response};
 use moefed_platform::process::{get_unix_millis, spawn_essential};
 use moefed_protocol::backup::LOST_RECORD;
-use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, ManifestSummary, NodeId, SubmissionId, Version};
-use moefed_record::hash_message;
+use moefed_protocol::{ApiError, FeatureLevel, Hash, ManifestSummary, StudyIndex, SubmissionId, Version};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::digest::{DigestInput, StateDigest, is_digest_due};
-use crate::load::BarrierTracker;
+pub(crate) use crate::cluster_ledger::convert_consensus_error;
+use crate::cluster_ledger::{BARRIER_DELAY, ClusterLedger, LedgerMachine};
 use crate::shard::LedgerView;
 
 /// How long a proposer waits to apply its own committed entry before it answers regardless.
 const LOCAL_APPLY_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long a node waits for an entry that a request presumes before it asks the leader whether that entry exists.
-const BARRIER_DELAY: Duration = Duration::from_millis(50);
-/// A node serves from its local state for this long after a read barrier, which bounds the delay of a revocation.
-const MAX_STATE_AGE: Duration = Duration::from_secs(10);
-const CONFIRMATION_INTERVAL: Duration = Duration::from_secs(2);
-/// Lasts until the next periodic barrier is overdue.
-const BARRIER_FAILURE_LIFETIME: Duration = CONFIRMATION_INTERVAL.saturating_add(Duration::from_secs(1));
 const CACHED_BASE_COUNT: usize = 4;
 
-#[derive(Clone, Default, Serialize, Deserialize)]
-#[serde(transparent)]
-pub(crate) struct LedgerMachine {
-    ledger: Ledger,
-    /// Set until the digest is computed.
-    #[serde(skip)]
-    digest_input: Arc<Mutex<Option<DigestInput>>>,
-}
-
-fn log_early_releases(ledger: &Ledger, previous_counts: ReleaseCounts) {
-    let counts = ledger.get_release_counts();
-    if counts != previous_counts {
-        tracing::warn!(
-            evicted_upload_count = counts.submission_count - previous_counts.submission_count,
-            released_round_count = counts.round_count - previous_counts.round_count,
-            released_version_count = counts.version_count - previous_counts.version_count,
-            "the disks are full: freed space ahead of retention"
-        );
-    }
-}
-
-impl StateMachine for LedgerMachine {
-    type Command = Command;
-    type Response = Response;
-
-    const LATEST_FORMAT_VERSION: u32 = FeatureLevel::LATEST as u32;
-
-    fn get_format_version(&self) -> u32 {
-        self.ledger.get_feature_level().into()
-    }
-
-    fn check_command(&self, command: &Command) -> Result<(), ConsensusError> {
-        self.ledger.check_feature_level(&command.operation).map_err(|error| ConsensusError::Unavailable(error.message))
-    }
-
-    /// A site repeats these on another node after a timeout, and each repetition has another time.
-    fn compute_proposal_key(command: &Command) -> Option<[u8; 32]> {
-        use Operation::{BeginSubmission, CheckToken, CommitSubmission, RegisterSubmission};
-        let operation =
-            if let CheckToken { operation, .. } = &command.operation { operation } else { &command.operation };
-        matches!(operation, BeginSubmission(_) | RegisterSubmission { .. } | CommitSubmission { .. })
-            .then(|| hash_message(&command.operation).into())
-    }
-
-    fn apply(&mut self, log_index: u64, command: Command, archive: &mut ArchiveRecords) -> Response {
-        let is_digest_due = is_digest_due(&command.operation);
-        let previous_counts = self.ledger.get_release_counts();
-        let response = self.ledger.apply(command, archive);
-        log_early_releases(&self.ledger, previous_counts);
-        if is_digest_due {
-            *self.digest_input.lock() = Some((log_index, self.ledger.clone(), archive.clone()));
-        }
-        response
-    }
-
-    fn list_members(&self) -> Vec<Member> {
-        let members = self.ledger.iterate_nodes().map(|node| Member {
-            node_id: node.spec.id.0,
-            peer_address: node.spec.peer_address.clone(),
-            is_voter: node.is_voter,
-        });
-        members.collect()
-    }
-
-    fn has_member_failed(&self, node_id: u32) -> bool {
-        self.ledger.iterate_nodes().any(|node| node.spec.id.0 == node_id && node.is_failed)
-    }
-}
-
 pub(crate) struct ReplicatedLedger {
-    pub consensus: Consensus<LedgerMachine>,
-    pub latest_digest: Mutex<Option<StateDigest>>,
-    /// When the latest successful read barrier of this process began.
-    confirmed_at: Mutex<Option<Instant>>,
-    barriers: BarrierTracker,
-    /// This node has left the ledger and no longer votes, so no leader will contact it again.
-    is_removed: watch::Sender<bool>,
+    cluster: Arc<ClusterLedger>,
+    pub study: StudyIndex,
+    /// What is read once the study has been deleted.
+    tombstone: Ledger,
+    is_deleted: watch::Sender<bool>,
     latest_version: watch::Sender<Version>,
     /// The most recently decoded histories. Late sites ask for the same few bases.
     cached_histories: Mutex<VecDeque<(Version, Arc<SiteHistories>)>>,
 }
 
-pub(crate) fn convert_consensus_error(error: ConsensusError) -> ApiError {
-    let code = match error {
-        ConsensusError::CommandTooLarge { .. } => ErrorCode::TooLarge,
-        ConsensusError::AlreadyCreated | ConsensusError::OutdatedNodes(_) => ErrorCode::Conflict,
-        ConsensusError::RecordLost(_) => ErrorCode::Released,
-        _ => ErrorCode::Unavailable,
-    };
-    ApiError::new(code, error.to_string())
-}
+impl Deref for ReplicatedLedger {
+    type Target = ClusterLedger;
 
-fn create_command(operation: Operation) -> Command {
-    Command { time_ms: get_unix_millis(), operation }
+    fn deref(&self) -> &ClusterLedger {
+        &self.cluster
+    }
 }
 
 impl ReplicatedLedger {
+    /// Returns the default study's.
     pub fn start(consensus: Consensus<LedgerMachine>) -> Arc<Self> {
-        let ledger = Arc::new(Self {
-            consensus,
-            latest_digest: Mutex::default(),
-            confirmed_at: Mutex::default(),
-            barriers: BarrierTracker::default(),
-            is_removed: watch::Sender::default(),
-            latest_version: watch::Sender::default(),
-            cached_histories: Mutex::default(),
-        });
+        Self::start_tracking(ClusterLedger::start(consensus), StudyIndex::DEFAULT, Ledger::default())
+    }
+
+    /// Returns `None` if the local state lacks `study`.
+    pub fn start_study(&self, study: StudyIndex) -> Option<Arc<Self>> {
+        let tombstone = self.read_cluster(|cluster| cluster.get_study(study).map(Ledger::create_tombstone))?;
+        Some(Self::start_tracking(self.cluster.clone(), study, tombstone))
+    }
+
+    fn start_tracking(cluster: Arc<ClusterLedger>, study: StudyIndex, tombstone: Ledger) -> Arc<Self> {
+        let (is_deleted, latest_version, cached_histories) = Default::default();
+        let ledger = Arc::new(Self { cluster, study, tombstone, is_deleted, latest_version, cached_histories });
         spawn_essential(ledger.clone().track_applied_state());
-        spawn_essential(ledger.clone().confirm_periodically());
         ledger
-    }
-
-    async fn confirm_periodically(self: Arc<Self>) {
-        loop {
-            sleep(CONFIRMATION_INTERVAL).await;
-            if self.get_state_age().is_some_and(|age| age >= CONFIRMATION_INTERVAL) {
-                // After `MAX_STATE_AGE`, each request reports the cause of a failure itself.
-                let _ = self.wait_for_barrier().await;
-            }
-        }
-    }
-
-    fn get_state_age(&self) -> Option<Duration> {
-        self.confirmed_at.lock().map(|confirmed_at| confirmed_at.elapsed())
-    }
-
-    /// Fails as soon as this node is removed. A wait for a leader would only keep the client from the members.
-    async fn call_leader<T>(&self, call: impl Future<Output = Result<T, ConsensusError>>) -> Result<T, ConsensusError> {
-        let mut is_removed = self.is_removed.subscribe();
-        tokio::select! {
-            biased;
-            _ = is_removed.wait_for(|is_removed| *is_removed) => {
-                Err(ConsensusError::Unavailable(format!("node {} has been removed", self.consensus.get_node_id())))
-            }
-            result = call => result,
-        }
     }
 
     /// Lets long polls wake on publications alone, not on every entry. The end of the study wakes all of them.
     async fn track_applied_state(self: Arc<Self>) {
         let mut applied = self.consensus.subscribe_applied();
-        loop {
-            let version = self
-                .read(|ledger| ledger.get_final_version().map_or(ledger.get_latest_version(), |_| Version(u64::MAX)));
+        let get_version =
+            |ledger: &Ledger| ledger.get_final_version().map_or(ledger.get_latest_version(), |_| Version(u64::MAX));
+        while let Some(version) = self.read_cluster(|cluster| cluster.get_study(self.study).map(get_version)) {
             self.latest_version.send_if_modified(|latest| std::mem::replace(latest, version) != version);
-            let node = NodeId(self.consensus.get_node_id());
-            if self.read(|ledger| ledger.get_node(node).is_none() && ledger.is_node_id_used(node))
-                && !self.list_voters().contains(&node)
-            {
-                self.is_removed.send_replace(true);
+            if self.study == StudyIndex::DEFAULT {
+                self.detect_removal();
             }
             if applied.changed().await.is_err() {
                 return;
             }
         }
+        self.latest_version.send_replace(Version(u64::MAX));
+        self.is_deleted.send_replace(true);
+    }
+
+    /// Spawns an essential task that ends when the study is deleted.
+    pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        if self.study == StudyIndex::DEFAULT {
+            return spawn_essential(task);
+        }
+        let mut is_deleted = self.is_deleted.subscribe();
+        spawn_essential(async move {
+            tokio::select! {
+                biased;
+                () = is_deleted.wait_for(|is_deleted| *is_deleted).map(drop) => {}
+                () = task => {}
+            }
+        });
     }
 
     /// Reads the local state, which can be of any age unless a read barrier precedes the call.
     pub fn read<T>(&self, reader: impl FnOnce(&Ledger) -> T) -> T {
-        self.consensus.read(|machine, _| reader(&machine.ledger))
-    }
-
-    /// Returns the voters of Raft's committed membership, which can differ from the ledger's desired voters.
-    pub fn list_voters(&self) -> BTreeSet<NodeId> {
-        let members = self.consensus.list_committed_members().into_iter();
-        members.filter(|member| member.is_voter).map(|member| NodeId(member.node_id)).collect()
-    }
-
-    pub fn take_digest_input(&self) -> Option<DigestInput> {
-        self.consensus.read(|machine, _| machine.digest_input.lock().take())
-    }
-
-    pub fn get_applied_index(&self) -> u64 {
-        self.consensus.read(|_, applied_index| applied_index)
-    }
-
-    fn get_leader(&self) -> Option<u32> {
-        *self.consensus.subscribe_leader().borrow()
-    }
-
-    pub fn has_stalled_barrier(&self, round_trip: Duration) -> bool {
-        self.barriers.is_stalled(self.get_leader(), BARRIER_FAILURE_LIFETIME, round_trip)
-    }
-
-    pub async fn wait_for_barrier(&self) -> Result<u64, ApiError> {
-        // Boxed, so that the future of every handler does not embed the state of a rarely taken path.
-        let (started_at, barrier) = (Instant::now(), self.consensus.wait_for_read_barrier().boxed());
-        let _queue_entry = self.barriers.add_barrier();
-        let result = self.call_leader(barrier).await;
-        self.barriers.record_result(result.is_err(), self.get_leader());
-        let index = result.map_err(convert_consensus_error)?;
-        let mut confirmed_at = self.confirmed_at.lock();
-        *confirmed_at = confirmed_at.max(Some(started_at));
-        Ok(index)
-    }
-
-    /// Returns once `is_satisfied` holds for the local state, or after a read barrier. The barrier covers every entry up
-    /// to the newest, so on a node that lags it can take much longer than the one entry that the caller needs.
-    async fn wait_for_condition_or_barrier(
-        &self,
-        barrier_delay: Duration,
-        is_satisfied: impl Fn() -> bool,
-    ) -> Result<(), ApiError> {
-        let mut applied = self.consensus.subscribe_applied();
-        let barrier = async {
-            sleep(barrier_delay).await;
-            self.wait_for_barrier().await.map(drop)
-        };
-        let mut barrier = std::pin::pin!(barrier);
-        while !is_satisfied() {
-            tokio::select! {
-                biased;
-                Ok(()) = applied.changed() => {}
-                result = &mut barrier => return result,
-            }
-        }
-        Ok(())
+        self.read_cluster(|cluster| reader(cluster.get_study(self.study).unwrap_or(&self.tombstone)))
     }
 
     /// Runs `reader` on the local state. A failure is final only after a read barrier.
     pub async fn read_or_catch_up<T>(&self, reader: impl Fn(&Ledger) -> Result<T, ApiError>) -> Result<T, ApiError> {
         self.read_or_wait(BARRIER_DELAY, reader).await
+    }
+
+    fn create_command(&self, operation: Operation) -> Command {
+        Command { time_ms: get_unix_millis(), operation: operation.wrap_in_study(self.study) }
     }
 
     /// Like [`Self::read_or_catch_up`], for an entry that may be committed up to `barrier_delay` from now.
@@ -268,22 +124,6 @@ impl ReplicatedLedger {
         }
         self.wait_for_condition_or_barrier(barrier_delay, || self.read(&reader).is_ok()).await?;
         self.read(reader)
-    }
-
-    /// Returns whether [`Self::wait_for_client_index`] would return without waiting.
-    pub fn has_applied(&self, index: u64) -> bool {
-        self.get_state_age().is_some() && self.get_applied_index() >= index
-    }
-
-    /// Returns whether the local state has every entry that was committed more than `MAX_STATE_AGE` ago, and gets more.
-    pub fn is_state_recent(&self) -> bool {
-        self.get_state_age().is_some_and(|age| age < MAX_STATE_AGE) && !*self.is_removed.borrow()
-    }
-
-    /// Returns once this node has applied what a client has seen. An index that does not exist, such as one from before
-    /// a restore, costs a read barrier.
-    pub async fn wait_for_client_index(&self, index: u64) -> Result<(), ApiError> {
-        self.wait_for_condition_or_barrier(BARRIER_DELAY, || self.has_applied(index)).await
     }
 
     /// Waits for a read barrier, and then until `min_version` is published, the study is finished or `max_wait` has
@@ -311,18 +151,19 @@ impl ReplicatedLedger {
     /// After an error with a retryable code the operation may still take effect.
     pub async fn propose(&self, operation: Operation) -> Result<Outcome, ApiError> {
         self.read_or_catch_up(|ledger| ledger.check_feature_level(&operation)).await?;
-        self.finish_proposal(self.call_leader(self.consensus.propose(create_command(operation)).boxed()).await).await
+        self.finish_proposal(self.call_leader(self.consensus.propose(self.create_command(operation)).boxed()).await)
+            .await
     }
 
     /// Like [`Self::propose`], for a decision that is valid only while this node is the leader of `term`.
     pub async fn propose_in_term(&self, operation: Operation, term: u64) -> Result<Outcome, ApiError> {
-        self.finish_proposal(self.consensus.propose_in_term(create_command(operation), term).boxed().await).await
+        self.finish_proposal(self.consensus.propose_in_term(self.create_command(operation), term).boxed().await).await
     }
 
     /// Proposes the first entry of a new cluster, or repeats it in an existing one.
     pub async fn propose_first(&self, operation: Operation) -> Result<Outcome, ApiError> {
         let first_entry = operation.clone().wrap_first_entry(FeatureLevel::LATEST);
-        match self.consensus.create_cluster(create_command(first_entry)).boxed().await {
+        match self.consensus.create_cluster(self.create_command(first_entry)).boxed().await {
             Err(ConsensusError::AlreadyCreated) => {
                 self.wait_for_barrier().await?;
                 let existing_level = self.read(|ledger| ledger.get_layout().map(|_| ledger.get_feature_level()));
@@ -338,8 +179,28 @@ impl ReplicatedLedger {
         response
     }
 
+    pub async fn read_encoded_record(&self, key: &str) -> Result<Option<Vec<u8>>, ConsensusError> {
+        let value = self.consensus.read_archive(&format_study_key(self.study, key)).await?;
+        // The absence of a deleted study's record would turn an acknowledgement into a refusal.
+        match value.is_none() && self.read_cluster(|cluster| cluster.is_study_deleted(self.study)) {
+            true => Err(ConsensusError::Unavailable("the study has been deleted".into())),
+            false => Ok(value),
+        }
+    }
+
+    pub fn get_record_hash(&self, key: &str) -> Option<Hash> {
+        self.consensus.get_archive_hash(&format_study_key(self.study, key)).map(Hash)
+    }
+
+    /// Returns the keys of the study's records that no reachable node has.
+    pub fn list_lost_keys(&self) -> Vec<Arc<str>> {
+        let keys = self.consensus.list_lost_archive_keys();
+        let keys = keys.iter().map(|key| parse_study_key(key)).filter(|(study, _)| *study == self.study);
+        keys.map(|(_, key)| key.into()).collect()
+    }
+
     pub async fn read_archive<T: DeserializeOwned>(&self, key: &str) -> Result<Option<T>, ApiError> {
-        let encoded = self.consensus.read_archive(key).await.map_err(convert_consensus_error)?;
+        let encoded = self.read_encoded_record(key).await.map_err(convert_consensus_error)?;
         if encoded.as_deref() == Some(LOST_RECORD) {
             return Err(convert_consensus_error(ConsensusError::RecordLost(key.to_owned())));
         }
@@ -377,6 +238,10 @@ impl ReplicatedLedger {
 impl LedgerView for ReplicatedLedger {
     fn read(&self, reader: &mut dyn FnMut(&Ledger)) {
         Self::read(self, reader);
+    }
+
+    fn spawn_task(&self, task: BoxFuture<'static, ()>) {
+        Self::spawn_task(self, task);
     }
 
     fn subscribe_applied(&self) -> watch::Receiver<u64> {

@@ -3,25 +3,28 @@
 use std::sync::Arc;
 
 use axum::Router;
+use moefed_blobs::Cache;
 use moefed_consensus::{Consensus, ConsensusConfig, Tuning};
 use moefed_platform::process::{run_blocking, spawn, spawn_essential};
 use moefed_platform::{FileSystem, Transport};
+use moefed_protocol::StudyIndex;
 use moefed_protocol::config::NodeConfig;
 use moefed_store::{Store, StoreOptions};
 
 use crate::admission::{Admission, validate_budgets};
 use crate::api::bootstrap_token::BootstrapTokens;
 use crate::api::restored_version::track_restored_version;
-use crate::cluster_view::ViewTracker;
+use crate::controller::Controller;
 use crate::error::NodeError;
 use crate::fencing::{
     load_restore_record, move_superseded_data, read_rejected_incarnations, read_superseding_version, send_notices,
 };
-use crate::node::{Components, NodeContext};
+use crate::node::{Components, NodeComponents, NodeContext};
 use crate::peer_filter::PeerFilter;
 use crate::replicated_ledger::ReplicatedLedger;
 use crate::shard::{LedgerView, LocalChunkLists, Shard};
-use crate::{api, certificates, controller, divergence, peer};
+use crate::studies::{StudyRouters, Supervisor, get_chunk_lists_path};
+use crate::{api, certificates, divergence, peer};
 
 /// Internal sizes and intervals. Tests shrink them, so that a short run takes snapshots and fills segments.
 #[derive(Clone, Debug, Default)]
@@ -35,7 +38,9 @@ pub struct NodeTuning {
 /// A running node. Its background tasks run until the process ends.
 #[derive(Clone)]
 pub struct Node {
+    /// That of the default study.
     pub(crate) context: NodeContext,
+    routers: StudyRouters,
 }
 
 impl Node {
@@ -84,44 +89,36 @@ impl Node {
         // The store's lock keeps a second process out of the data directory. Its segments change only once the ledger
         // has shown that the directory is this node's.
         let store_directory = Store::lock_directory(file_system.clone(), config.data_directory.join("store")).await?;
-        let (rpc, view) = (consensus_config.create_rpc(peer_filter.clone()), ViewTracker::default());
+        let rpc = consensus_config.create_rpc(peer_filter.clone());
         let startup_rpc = consensus_config.create_rpc(peer_filter.create_startup_filter());
         let consensus = Consensus::start(consensus_config, file_system.clone(), rpc.clone(), &startup_rpc).await?;
         let ledger = ReplicatedLedger::start(consensus);
         peer_filter.read_incarnation.get_or_init(|| ledger.consensus.create_incarnation_reader());
         let store = Store::open_locked(store_directory, tuning.store).await?;
-        let chunk_lists = LocalChunkLists::open(file_system.clone(), config.data_directory.join("chunk-lists")).await;
-        let shard =
-            Shard::start(&config.resources, store, chunk_lists, ledger.clone(), rpc.clone(), view.subscribe_health());
-        let context = Arc::new(Components {
-            view,
-            responses: Default::default(),
-            recent_rounds: Default::default(),
-            load: Default::default(),
-            upload_activity: Default::default(),
-            recent_syncs: Default::default(),
-            hold_requests: Default::default(),
+        let lists_path = get_chunk_lists_path(&config.data_directory, StudyIndex::DEFAULT);
+        let chunk_lists = LocalChunkLists::open(file_system.clone(), lists_path).await;
+        let (resources, cache) = (config.resources.clone(), Cache::new(config.resources.buffer_memory_bytes as usize));
+        let node = Arc::new(NodeComponents {
             metrics: Default::default(),
             known_expiries: Default::default(),
             shutdown: Default::default(),
             data_path: Default::default(),
             write_blocked_since: Default::default(),
-            admission: Admission::new(&config.resources, &shard.replica.cache),
-            shard,
+            study_contexts: Default::default(),
             config,
             file_system,
-            rpc,
             peer_filter,
-            ledger,
         });
+        let (admission, reclaimed_store) = (Admission::new(&resources, &cache), store.clone());
+        let start_shard =
+            |health| Shard::start(&resources, store, cache, chunk_lists, ledger.clone(), rpc.clone(), health);
+        let context = Components::create_context(node, ledger.clone(), rpc.clone(), admission, start_shard);
+        spawn_essential(async move { reclaimed_store.run_reclaim().await });
         load_restore_record(&context).await;
         peer::register_handlers(&context);
-        controller::spawn_tasks(&context);
+        let controller = Controller::start(&context, None);
         spawn_essential(divergence::monitor_digests(context.clone()));
-        spawn_essential(context.shard.clone().run_remote_release(context.ledger.clone()));
-        if tuning.checks_invariants {
-            spawn_essential(context.shard.clone().check_invariants());
-        }
+        context.shard.spawn_ledger_tasks(&context.ledger, tuning.checks_invariants);
         spawn_essential(crate::round_trips::measure_round_trips(context.clone()));
         spawn_essential(crate::data_path::run_tests(context.clone()));
         spawn(send_notices(context.clone()));
@@ -129,7 +126,9 @@ impl Node {
         spawn(track_restored_version(context.clone()));
         spawn(peer::track_removed_nodes(context.clone()));
         spawn(certificates::log_expiry_warnings(context.clone()));
-        Ok(Self { context })
+        let (routers, checks_invariants) = (StudyRouters::default(), tuning.checks_invariants);
+        Supervisor { context: context.clone(), controller, routers: routers.clone(), checks_invariants }.start().await;
+        Ok(Self { context, routers })
     }
 
     /// Returns, within about three seconds, once the process can end without delaying a client or another node.
@@ -144,7 +143,7 @@ impl Node {
 
     /// Returns the router for sites, operators and auditors.
     pub fn get_api_router(&self) -> Router {
-        api::build_router(self.context.clone())
+        api::build_router(self.context.clone(), self.routers.clone())
     }
 
     /// Returns the router for other nodes. It authenticates nobody: its listener must require a node's certificate.

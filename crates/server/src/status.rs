@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use futures::future::join_all;
 use moefed_ledger::Ledger;
 use moefed_platform::process::{get_unix_millis, run_sized_compute};
 use moefed_protocol::status::{ClusterStatus, ExpertStatus, NodeStatus};
@@ -41,6 +42,9 @@ async fn assemble_status(
         (summarize_ledger(context, ledger, &probes), ledger.get_layout().cloned(), ledger.get_placement().clone())
     });
     let Some(layout) = layout else { return status };
+    let placements = context
+        .ledger
+        .read(|ledger| Vec::from_iter(ledger.iterate_studies().map(|(_, study)| study.get_placement().clone())));
     let experts = Vec::from_iter(layout.iterate_experts().filter(|it| experts.is_none_or(|set| set.contains(it))));
     run_sized_compute(size_of_val(&placement.stripes[..]), move || {
         let list_stripes = |group| {
@@ -51,7 +55,7 @@ async fn assemble_status(
         let build_expert = |index| ExpertStatus { index, stripes: list_stripes(Group::Expert(index)) };
         status.experts = experts.into_iter().map(build_expert).collect();
         let mut nodes = BTreeMap::from_iter(status.nodes.iter_mut().map(|node| (node.id, node)));
-        for stripe in placement.stripes.iter() {
+        for stripe in placements.iter().flat_map(|placement| placement.stripes.iter()) {
             let leader = probes.find_stripe_leader(stripe);
             for holder in stripe.iterate_holders() {
                 let Some(node) = nodes.get_mut(&holder) else { continue };
@@ -62,6 +66,20 @@ async fn assemble_status(
         status
     })
     .await
+}
+
+/// Adds the problems of the named studies to the default study's, apart from those that it has already.
+pub(crate) async fn add_study_problems(context: &NodeContext, problems: &mut Vec<String>) {
+    let mut studies = context.list_study_contexts();
+    studies.retain(|study| context.is_default_study() && !study.is_default_study());
+    let (cluster_problems, no_experts) = (BTreeSet::from_iter(problems.clone()), BTreeSet::new());
+    for (study, status) in
+        studies.iter().zip(join_all(studies.iter().map(|study| build_status(study, Some(&no_experts)))).await)
+    {
+        let name = study.ledger.read(|ledger| ledger.get_study_name().to_owned());
+        let own_problems = status.problems.iter().filter(|problem| !cluster_problems.contains(*problem));
+        problems.extend(own_problems.map(|problem| format!("Study {name}: {problem}")));
+    }
 }
 
 /// Probing this node catches its ledger up, which may reveal other nodes than the ones probed.
@@ -100,7 +118,7 @@ fn summarize_ledger(context: &NodeContext, ledger: &Ledger, probes: &NodeProbes)
         load: context.load.get_state().plan.0,
         problems,
         advice: Vec::new(),
-        site_privacy: ledger.get_site_privacy().clone(),
+        site_privacy: ledger.list_latest_charges(),
         idle_sites: BTreeSet::new(),
     }
 }

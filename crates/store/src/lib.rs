@@ -18,8 +18,10 @@ mod reclaim;
 mod recovery;
 mod segment;
 mod space;
+mod studies;
 mod writer;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -28,7 +30,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use bytes::Bytes;
 use moefed_platform::process::run_blocking;
 use moefed_platform::{FileSystem, StallDetector};
-use moefed_protocol::{Hash, SubmissionId};
+use moefed_protocol::{Hash, StudyIndex, SubmissionId};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -38,8 +40,6 @@ pub use key::BlobKey;
 pub use segment::get_record_bytes;
 pub use space::{SpaceReserve, WritePriority};
 use writer::{Blob, WriteQueue};
-
-const KEYS_PER_PAGE: usize = 512;
 
 #[derive(Clone, Debug)]
 pub struct StoreOptions {
@@ -103,8 +103,9 @@ impl StoreUsage {
     }
 }
 
+/// The blobs of one study; see [`Store::select_study`].
 #[derive(Clone)]
-pub struct Store(Arc<SharedState>);
+pub struct Store(Arc<SharedState>, StudyIndex);
 
 struct SharedState {
     file_system: Arc<dyn FileSystem>,
@@ -113,7 +114,9 @@ struct SharedState {
     index: Mutex<Index>,
     /// Indexed by [`BlobClass`].
     queues: [WriteQueue; 3],
+    /// The sum of `study_reserves`.
     reserve: Mutex<SpaceReserve>,
+    study_reserves: Mutex<BTreeMap<StudyIndex, SpaceReserve>>,
     /// The total length of the batches that have begun, and of those that have ended.
     admitted_bytes: Mutex<u64>,
     finished_bytes: AtomicU64,
@@ -167,6 +170,7 @@ impl Store {
                 options,
                 queues: Default::default(),
                 reserve: Mutex::default(),
+                study_reserves: Mutex::default(),
                 admitted_bytes: Mutex::default(),
                 finished_bytes: AtomicU64::new(0),
                 reclaim_request: Notify::new(),
@@ -179,7 +183,7 @@ impl Store {
                 _directory_lock: directory_lock,
             };
             state.measure_available_bytes()?;
-            Ok(Store(Arc::new(state)))
+            Ok(Store(Arc::new(state), StudyIndex::DEFAULT))
         })
         .await
     }
@@ -205,48 +209,52 @@ impl Store {
         data: Bytes,
         priority: WritePriority,
     ) -> Result<(), StoreError> {
-        self.0.write_blob(Blob { key, hash, data, priority, replaced_location: None }).await
+        self.0.write_blob(Blob { key: key.qualify(self.1), hash, data, priority, replaced_location: None }).await
     }
 
     /// Returns the blob. One that is corrupt or unreadable becomes damaged, and counts as absent.
     pub async fn get(&self, key: &BlobKey) -> Option<Bytes> {
-        self.0.read_blob(*key).await.map(|(_, data)| data)
+        self.0.read_blob(key.qualify(self.1)).await.map(|(_, data)| data)
     }
 
     /// Like [`Self::get`], with the blob's hash.
     pub async fn get_with_hash(&self, key: &BlobKey) -> Option<(Hash, Bytes)> {
-        self.0.read_blob(*key).await.map(|(location, data)| (location.extent.hash, data))
+        self.0.read_blob(key.qualify(self.1)).await.map(|(location, data)| (location.extent.hash, data))
     }
 
     /// Returns the hash and the length in the record header of a blob, which may be damaged.
     pub fn find_hash_and_length(&self, key: &BlobKey) -> Option<(Hash, usize)> {
-        self.0.index.lock().find_record(key).map(|location| (location.extent.hash, location.extent.payload_bytes))
+        self.0
+            .index
+            .lock()
+            .find_record(&key.qualify(self.1))
+            .map(|location| (location.extent.hash, location.extent.payload_bytes))
     }
 
     /// Returns the length of a blob that is present.
     pub fn get_length(&self, key: &BlobKey) -> Option<usize> {
-        self.0.index.lock().get_location(key).map(|location| location.extent.payload_bytes)
+        self.0.index.lock().get_location(&key.qualify(self.1)).map(|location| location.extent.payload_bytes)
     }
 
     /// Reads the blob from the disk and returns its length. A damaged blob that is intact again becomes present.
     pub async fn verify_blob(&self, key: &BlobKey) -> Option<usize> {
-        self.0.verify_blob(*key).await
+        self.0.verify_blob(key.qualify(self.1)).await
     }
 
     /// Returns whether the record of each of `keys` is on the disk. It reads two blocks of each intact segment, so it
     /// detects a deleted, truncated or unreadable file, but not a corrupt payload.
     pub async fn probe_blobs(&self, keys: Vec<BlobKey>) -> Vec<bool> {
-        self.0.probe_blobs(keys).await
+        self.0.probe_blobs(keys.into_iter().map(|key| key.qualify(self.1)).collect()).await
     }
 
     /// Their records stay on the disk until [`Self::put`] replaces them or [`Self::remove`] is called.
     pub fn list_damaged_keys(&self) -> Vec<BlobKey> {
-        self.0.index.lock().list_damaged_keys()
+        self.0.index.lock().list_damaged_keys().into_iter().filter_map(|key| key.unqualify(self.1)).collect()
     }
 
     /// Returns whether the blob is present, or only an I/O error may be hiding it.
     pub fn may_hold_blob(&self, key: &BlobKey) -> bool {
-        self.0.index.lock().may_hold_blob(key)
+        self.0.index.lock().may_hold_blob(&key.qualify(self.1))
     }
 
     /// Reads the segments again that had I/O errors at the start, and returns whether all are readable now.
@@ -285,7 +293,7 @@ impl Store {
     }
 
     pub fn contains(&self, key: &BlobKey) -> bool {
-        self.0.index.lock().get_location(key).is_some()
+        self.0.index.lock().get_location(&key.qualify(self.1)).is_some()
     }
 
     /// Returns the disk space of the stored chunks of `submission`.
@@ -295,25 +303,12 @@ impl Store {
 
     /// Returns the disk space of the blobs whose keys satisfy `is_included`.
     pub fn count_record_bytes(&self, is_included: impl Fn(&BlobKey) -> bool) -> u64 {
-        self.0.index.lock().count_record_bytes(is_included)
+        self.0.index.lock().count_record_bytes(|key| key.unqualify(self.1).is_some_and(|key| is_included(&key)))
     }
 
     /// Returns all keys in ascending order.
     pub fn list_keys(&self) -> Vec<BlobKey> {
-        self.0.index.lock().iterate_keys_from(BlobKey::MIN).collect()
-    }
-
-    /// Yields the keys from `first_key` on in ascending order, and holds only one page of them in memory. It yields each
-    /// key that is present throughout.
-    pub fn iterate_keys(&self, first_key: BlobKey) -> impl Iterator<Item = BlobKey> + use<> {
-        let (state, mut next_key) = (self.0.clone(), Some(first_key));
-        let read_page = move || {
-            let mut page = Vec::from_iter(state.index.lock().iterate_keys_from(next_key?).take(KEYS_PER_PAGE + 1));
-            next_key = page.get(KEYS_PER_PAGE).copied();
-            page.truncate(KEYS_PER_PAGE);
-            Some(page)
-        };
-        std::iter::from_fn(read_page).flatten()
+        self.0.index.lock().iterate_keys_from(BlobKey::MIN).filter_map(|key| key.unqualify(self.1)).collect()
     }
 
     /// Returns a number that increases whenever a blob enters or leaves the index.
@@ -323,7 +318,7 @@ impl Store {
 
     /// Removes `key` from the index. The blob reappears after a restart unless its segment has been reclaimed.
     pub fn remove(&self, key: &BlobKey) {
-        self.0.index.lock().remove_blob(key);
+        self.0.index.lock().remove_blob(&key.qualify(self.1));
     }
 
     /// Deletes the segments that hold no blob, which needs no free space, then compacts others. Calls must not overlap.
@@ -342,14 +337,6 @@ impl Store {
 
     pub fn get_reserve(&self) -> SpaceReserve {
         *self.0.reserve.lock()
-    }
-
-    /// Makes a put fail with [`StoreError::DiskFull`] if it would leave less free space than its priority requires.
-    pub fn set_reserve(&self, reserve: SpaceReserve) {
-        *self.0.reserve.lock() = reserve;
-        if self.0.is_space_low() {
-            self.request_reclaim();
-        }
     }
 
     /// Returns whether a put would have had disk space at the last measurement.

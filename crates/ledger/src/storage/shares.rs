@@ -58,12 +58,25 @@ impl Ledger {
         account.count_node_bytes(&set_bytes)
     }
 
+    /// Returns the disk space of one replica of one version. It is 0 below feature level 5.
+    pub fn get_version_bytes(&self) -> u64 {
+        self.storage.as_ref().map_or(self.import_bytes.0, |account| account.version.by_set.iter().sum())
+    }
+
     /// Returns the size of one version, and each node's use. A study that is importing has no account yet.
     fn measure_study(&self) -> (u64, NodeBytes) {
-        match &self.storage {
-            Some(account) => (account.version.by_set.iter().sum(), self.count_used_bytes(account, &Release::default())),
-            None => self.import_bytes.clone(),
+        let used_bytes = self.storage.as_ref().map(|account| self.count_used_bytes(account, &Release::default()));
+        (self.get_version_bytes(), used_bytes.unwrap_or_else(|| self.import_bytes.1.clone()))
+    }
+
+    /// Returns the sum of [`Self::count_accounted_bytes`] over the studies.
+    pub fn count_all_accounted_bytes(&self) -> Option<NodeBytes> {
+        let mut total_bytes = self.count_accounted_bytes()?;
+        for study in self.studies.by_index.values() {
+            let node_bytes = study.count_accounted_bytes().unwrap_or_else(|| study.import_bytes.1.clone());
+            node_bytes.into_iter().for_each(|(node, byte_count)| *total_bytes.entry(node).or_default() += byte_count);
         }
+        Some(total_bytes)
     }
 
     /// Returns the allocation of each of `studies` on each node that has declared its storage.

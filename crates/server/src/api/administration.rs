@@ -17,7 +17,7 @@ use moefed_protocol::{ApiError, ErrorCode, Hash, NodeSpec, StripeIndex, quote_ex
 use serde_json::value::RawValue;
 use tokio::time::{Instant, sleep};
 
-use super::authentication::{Caller, Operator, WithoutQuorum};
+use super::authentication::{Caller, ClusterOperator, Operator, WithoutQuorum};
 use super::error::HttpResult;
 use super::extractors::{Binary, Path, convert_json_error, get_stripe_bytes, read_body, read_json};
 use super::omitted_settings::check_omitted_settings;
@@ -34,6 +34,9 @@ const IMPORT_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Checks that a request to create a cluster is meant for this node.
 pub(super) fn check_membership(context: &NodeContext, cluster_id: &str, nodes: &[NodeSpec]) -> Result<(), ApiError> {
+    if !context.is_default_study() {
+        return Err(ApiError::invalid_input("a cluster is created with its default study: omit the study's name"));
+    }
     let config = &context.config;
     if cluster_id == config.cluster_id && nodes.iter().any(|node| node.id == config.node_id) {
         return Ok(());
@@ -51,7 +54,7 @@ pub(super) fn check_membership(context: &NodeContext, cluster_id: &str, nodes: &
 /// A node without a ledger accepts the bootstrap token. Repeating the same request has no effect.
 #[utoipa::path(post, path = "/v1/cluster", tag = "operator", request_body = Genesis, responses((status = 204)))]
 pub(super) async fn create_cluster(
-    caller: Caller<WithoutQuorum<Operator>>,
+    caller: Caller<WithoutQuorum<ClusterOperator>>,
     State(context): State<NodeContext>,
     body: Body,
 ) -> HttpResult<StatusCode> {
@@ -196,7 +199,7 @@ pub(super) async fn execute_action(
 /// The caller confirms that no node's disk was restored from an older image.
 #[utoipa::path(post, path = "/v1/consensus/resume", tag = "operator", responses((status = 204)))]
 pub(super) async fn resume_consensus(
-    caller: Caller<WithoutQuorum<Operator>>,
+    caller: Caller<WithoutQuorum<ClusterOperator>>,
     State(context): State<NodeContext>,
 ) -> HttpResult<StatusCode> {
     tracing::warn!(operator = &*caller.name, "resuming the ledger on a majority of its voters");

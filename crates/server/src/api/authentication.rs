@@ -12,7 +12,7 @@ use http::header::AUTHORIZATION;
 use http::request::Parts;
 use moefed_https_server::ConnectionHandle;
 use moefed_ledger::{Ledger, Operation, Outcome};
-use moefed_protocol::admin::Role;
+use moefed_protocol::admin::{Account, Role};
 use moefed_protocol::api::{FEATURE_LEVEL_HEADER, LOG_INDEX_HEADER, RESTORED_VERSION_HEADER};
 use moefed_protocol::schedule::FAILOVER_COUNT_HEADER;
 use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, Hash};
@@ -36,6 +36,8 @@ pub(crate) trait Access: Send {
     const REQUIRES_CURRENT_LEDGER: bool = true;
     /// If false, the endpoint keeps answering on a node that has since lost the quorum.
     const REQUIRES_RECENT_QUORUM: bool = Self::REQUIRES_CURRENT_LEDGER;
+    /// If false, the default study also admits the accounts that are not its members.
+    const REQUIRES_MEMBERSHIP: bool = true;
 }
 
 macro_rules! define_access {
@@ -49,11 +51,12 @@ macro_rules! define_access {
 }
 
 define_access! {
-    AnyRole: Site, Operator, Auditor;
+    AnyRole: Site, Operator, StudyOperator, Auditor;
     Site: Site;
-    Operator: Operator;
+    Operator: Operator, StudyOperator;
+    ClusterOperator: Operator;
     Auditor: Auditor;
-    OperatorOrAuditor: Operator, Auditor;
+    OperatorOrAuditor: Operator, StudyOperator, Auditor;
 }
 
 /// For the endpoints that diagnose, create or resume a cluster.
@@ -62,6 +65,15 @@ pub(crate) struct WithoutQuorum<A>(PhantomData<A>);
 impl<A: Access> Access for WithoutQuorum<A> {
     const ROLES: &'static [Role] = A::ROLES;
     const REQUIRES_CURRENT_LEDGER: bool = false;
+}
+
+/// For the endpoints that tell nothing of the default study.
+pub(crate) struct AnyAccount<A>(PhantomData<A>);
+
+impl<A: Access> Access for AnyAccount<A> {
+    const ROLES: &'static [Role] = A::ROLES;
+    const REQUIRES_CURRENT_LEDGER: bool = A::REQUIRES_CURRENT_LEDGER;
+    const REQUIRES_MEMBERSHIP: bool = false;
 }
 
 /// For a site's own receipt, which is final.
@@ -74,14 +86,24 @@ impl Access for ReceiptOwner {
 
 /// The token with which a request was admitted.
 #[derive(Clone, Copy)]
-pub(crate) struct Credential(Hash);
+pub(crate) struct Credential {
+    token_hash: Hash,
+    requires_membership: bool,
+}
 
 impl Credential {
+    /// `ledger` is that of the request's study.
+    fn authenticate_account(self, ledger: &Ledger) -> Result<&Account, ApiError> {
+        ledger.check_not_deleted()?;
+        let account = ledger.authenticate_token(&self.token_hash)?;
+        if self.requires_membership { ledger.check_member(account).map(|()| account) } else { Ok(account) }
+    }
+
     /// Uses the local ledger. Without one, the token is the bootstrap token.
     pub fn check_token(self, context: &NodeContext) -> Result<(), ApiError> {
         context
             .ledger
-            .read(|ledger| ledger.get_layout().map_or(Ok(()), |_| ledger.authenticate_token(&self.0).map(drop)))
+            .read(|ledger| ledger.get_layout().map_or(Ok(()), |_| self.authenticate_account(ledger).map(drop)))
     }
 
     /// Proposes `operation`, which takes effect only if the token is still valid.
@@ -89,7 +111,7 @@ impl Credential {
         if context.ledger.read(Ledger::get_feature_level) >= FeatureLevel::V4 {
             return context
                 .ledger
-                .propose(Operation::CheckToken { token_hash: self.0, operation: operation.into() })
+                .propose(Operation::CheckToken { token_hash: self.token_hash, operation: operation.into() })
                 .await;
         }
         // An entry of an earlier level cannot carry the token.
@@ -131,13 +153,15 @@ impl<A: Access> Caller<A> {
         feature_level: FeatureLevel,
         has_failed_over: Option<bool>,
     ) -> Result<Self, ApiError> {
+        let credential =
+            Credential { token_hash, requires_membership: A::REQUIRES_MEMBERSHIP || !ledger.is_default_study() };
         if ledger.get_layout().is_none() {
             if !A::REQUIRES_CURRENT_LEDGER && token_hash == context.config.bootstrap_token_hash {
                 return Ok(Self {
                     name: BOOTSTRAP_NAME.into(),
                     feature_level,
                     has_failed_over,
-                    credential: Credential(token_hash),
+                    credential,
                     role: Role::Operator,
                     access: PhantomData,
                 });
@@ -147,12 +171,12 @@ impl<A: Access> Caller<A> {
                  token of bootstrap_token_hash in node.toml",
             ));
         }
-        let account = ledger.authenticate_token(&token_hash)?;
+        let account = credential.authenticate_account(ledger)?;
         Ok(Self {
             name: account.spec.name.as_str().into(),
             feature_level,
             has_failed_over,
-            credential: Credential(token_hash),
+            credential,
             role: account.spec.role,
             access: PhantomData,
         })

@@ -57,7 +57,10 @@ pub(super) async fn get_backup(
 /// An earlier release silently omits the fields that it does not know from the backup's index. Without the timelines'
 /// ids, no receipt would be in the restored model. A generic HTTP client states no level.
 fn check_caller_level(ledger: &Ledger, caller_level: FeatureLevel) -> Result<(), ApiError> {
-    let min_level = if ledger.get_ancestry().current.id.is_random() { FeatureLevel::V5 } else { FeatureLevel::V4 };
+    let has_level_5_fields = ledger.get_ancestry().current.id.is_random()
+        || ledger.iterate_studies().count() > 1
+        || ledger.get_members().sites.is_some();
+    let min_level = if has_level_5_fields { FeatureLevel::V5 } else { FeatureLevel::V4 };
     if !(FeatureLevel::V2..min_level).contains(&caller_level) {
         return Ok(());
     }
@@ -106,7 +109,7 @@ async fn load_record(context: &NodeContext, key: &str) -> Result<Vec<u8>, ApiErr
     if let Some(value) = context.ledger.read(|ledger| ledger.encode_open_metrics(evaluated_version?)) {
         return Ok(value);
     }
-    let value = context.ledger.consensus.read_archive(key).await.map_err(convert_consensus_error)?;
+    let value = context.ledger.read_encoded_record(key).await.map_err(convert_consensus_error)?;
     // Histories and metrics are maps by site, and an empty one is not stored.
     let value = value.or_else(|| base_version.or(evaluated_version).map(|_| encode_value(&SiteHistories::new())));
     value.ok_or_else(|| ApiError::new(ErrorCode::NotFound, format!("the archive has no record {key}")))
@@ -148,7 +151,7 @@ async fn answer_query(
     caller_level: FeatureLevel,
 ) -> Result<Option<Bytes>, ApiError> {
     let lost_hash = context.ledger.read(|ledger| *ledger.get_lost_records().get(&key)?);
-    let archive_hash = context.ledger.consensus.get_archive_hash(&key).map(Hash);
+    let archive_hash = context.ledger.get_record_hash(&key);
     if known_hash.is_some() && [lost_hash, archive_hash].contains(&known_hash) {
         return Ok(None);
     }
@@ -217,7 +220,7 @@ pub(super) async fn import_records(
 /// List the keys of the archive records that no reachable node has, or that a restore could not import
 #[utoipa::path(get, path = "/v1/lost-records", tag = "operator", responses((status = 200, body = Vec<String>)))]
 pub(super) async fn list_lost_records(_: Caller<Operator>, State(context): State<NodeContext>) -> Json<Vec<Arc<str>>> {
-    let mut keys = context.ledger.consensus.list_lost_archive_keys();
+    let mut keys = context.ledger.list_lost_keys();
     context.ledger.read(|ledger| keys.extend(ledger.get_lost_records().keys().map(|key| key.as_str().into())));
     Json(keys)
 }

@@ -8,7 +8,7 @@ use moefed_protocol::limits::{MAX_STRIPE_BYTES, get_max_chunk_bytes};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use super::authentication::{AnyRole, Caller};
+use super::authentication::{AnyAccount, AnyRole, Caller};
 use super::error::HttpResult;
 use super::extractors::{Binary, Query, get_max_manifest_bytes, load_response, read_body};
 use crate::node::NodeContext;
@@ -30,7 +30,7 @@ pub(super) struct LinkTestQuery {
     responses((status = 200, body = Binary, content_type = "application/octet-stream"))
 )]
 pub(super) async fn test_link(
-    caller: Caller<AnyRole>,
+    caller: Caller<AnyAccount<AnyRole>>,
     State(context): State<NodeContext>,
     Query(LinkTestQuery { response_bytes }): Query<LinkTestQuery>,
     body: Body,

@@ -24,11 +24,13 @@ mod records;
 mod restore;
 pub(crate) mod restored_version;
 mod round_views;
+mod studies;
 mod submissions;
 mod version_manifest;
 
 use axum::Router;
 use axum::extract::{MatchedPath, Request, State};
+use axum::handler::Handler;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use moefed_protocol::api::{LOG_INDEX_HEADER, PLACEMENT_EPOCH_HEADER};
@@ -44,6 +46,7 @@ use utoipa_axum::routes;
 
 pub(crate) use self::error::HttpError;
 use crate::node::NodeContext;
+use crate::studies::StudyRouters;
 
 #[derive(OpenApi)]
 #[openapi(
@@ -56,6 +59,7 @@ struct ApiDescription;
 fn collect_routes() -> OpenApiRouter<NodeContext> {
     OpenApiRouter::with_openapi(ApiDescription::openapi())
         .routes(routes!(model::get_cluster, administration::create_cluster))
+        .routes(routes!(studies::list_studies, studies::create_study))
         .routes(routes!(model::get_liveness))
         .routes(routes!(link_test::test_link))
         .routes(routes!(model::get_layout))
@@ -142,7 +146,14 @@ fn correct_integer_keys(schema: &mut RefOr<Schema>) {
     }
 }
 
-pub(crate) fn build_router(context: NodeContext) -> Router {
+pub(crate) fn build_router(context: NodeContext, routers: StudyRouters) -> Router {
+    let default_router = build_study_router(context.clone());
+    let dispatcher = studies::Dispatcher { context, default_router: default_router.clone(), routers };
+    default_router.fallback_service(studies::dispatch_request.with_state(dispatcher))
+}
+
+/// Returns the router of one study, whose paths lack the study's prefix.
+pub(crate) fn build_study_router(context: NodeContext) -> Router {
     Router::from(collect_routes())
         .merge(crate::dashboard::build_router())
         .fallback(refuse_unknown_endpoint)

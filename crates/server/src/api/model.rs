@@ -18,7 +18,7 @@ use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, Hash, ModelLayout, Stri
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use super::authentication::{AnyRole, Caller, WithoutQuorum};
+use super::authentication::{AnyAccount, AnyRole, Caller, WithoutQuorum};
 use super::error::HttpResult;
 use super::extractors::{Binary, Path, Query, get_stripe_bytes, load_response};
 use crate::node::NodeContext;
@@ -61,7 +61,7 @@ pub(super) async fn get_cluster(caller: Caller<AnyRole>, State(context): State<N
 /// Get the answering node's view of which nodes are down
 #[utoipa::path(get, path = "/v1/liveness", tag = "any role", responses((status = 200, body = Liveness)))]
 pub(super) async fn get_liveness(
-    caller: Caller<WithoutQuorum<AnyRole>>,
+    caller: Caller<AnyAccount<WithoutQuorum<AnyRole>>>,
     State(context): State<NodeContext>,
 ) -> Json<Liveness> {
     let view = context.view.get_current();

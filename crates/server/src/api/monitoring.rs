@@ -43,6 +43,7 @@ pub(super) async fn get_status(
     let build_status = status::build_status(&context, experts.as_ref());
     let (mut status, idle_sites) = tokio::join!(build_status, collect_idle_sites(&context));
     status.problems.extend(describe_idle_sites(&idle_sites));
+    status::add_study_problems(&context, &mut status.problems).await;
     let advice = context.recent_rounds.list_advice(&context.ledger).await;
     let status =
         ClusterStatus { settings: status.settings.restrict_to(caller.feature_level), advice, idle_sites, ..status };

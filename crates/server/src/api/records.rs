@@ -12,7 +12,7 @@ use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, Hash, Manifest, StripeI
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use super::authentication::{Auditor, Caller, Operator, OperatorOrAuditor, Site};
+use super::authentication::{Auditor, Caller, ClusterOperator, Operator, OperatorOrAuditor, Site};
 use super::error::HttpResult;
 use super::extractors::{Binary, Path, Query, get_stripe_bytes, load_response};
 use crate::dashboard::{RoundActivity, build_activity};
@@ -64,7 +64,7 @@ pub(super) async fn list_actions(
 /// List all accounts
 #[utoipa::path(get, path = "/v1/accounts", tag = "operator", responses((status = 200, body = Vec<AccountInfo>)))]
 pub(super) async fn list_accounts(
-    _: Caller<Operator>,
+    _: Caller<ClusterOperator>,
     State(context): State<NodeContext>,
 ) -> HttpResult<Json<Vec<AccountInfo>>> {
     context.ledger.wait_for_barrier().await?;
@@ -84,7 +84,7 @@ pub(super) async fn list_accounts(
 /// List the hashes of the tokens that were revoked or replaced
 #[utoipa::path(get, path = "/v1/revoked-tokens", tag = "operator", responses((status = 200, body = Vec<Hash>)))]
 pub(super) async fn list_revoked_tokens(
-    _: Caller<Operator>,
+    _: Caller<ClusterOperator>,
     State(context): State<NodeContext>,
 ) -> HttpResult<Json<Vec<Hash>>> {
     context.ledger.wait_for_barrier().await?;

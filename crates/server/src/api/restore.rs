@@ -12,7 +12,7 @@ use moefed_protocol::limits::MAX_GENESIS_BYTES;
 use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, TimelineId, Version};
 
 use super::administration::check_membership;
-use super::authentication::{Caller, Operator, WithoutQuorum};
+use super::authentication::{Caller, ClusterOperator, WithoutQuorum};
 use super::error::HttpResult;
 use super::extractors::read_json;
 use super::restored_version::read_recorded_version;
@@ -44,7 +44,7 @@ pub(super) fn generate_timeline_id(context: &NodeContext) -> Option<TimelineId> 
     responses((status = 200, body = RestoreOutcome))
 )]
 pub(super) async fn restore_cluster(
-    caller: Caller<WithoutQuorum<Operator>>,
+    caller: Caller<WithoutQuorum<ClusterOperator>>,
     State(context): State<NodeContext>,
     body: Body,
 ) -> HttpResult<Json<RestoreOutcome>> {

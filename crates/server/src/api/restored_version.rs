@@ -45,7 +45,7 @@ pub(crate) async fn track_restored_version(context: NodeContext) {
     let mut applied = context.ledger.consensus.subscribe_applied();
     let mut recorded_version = read_recorded_version(&context).await;
     loop {
-        let version = context.ledger.read(Ledger::get_restored_version).unwrap_or_default();
+        let version = context.ledger.read(Ledger::get_last_restored_version).unwrap_or_default();
         if version > recorded_version {
             recorded_version = version;
             let record = VersionRecord { cluster_id: context.config.cluster_id.clone(), version };

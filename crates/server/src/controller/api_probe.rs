@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::join_all;
+use moefed_ledger::Ledger;
 use moefed_platform::{TransportError, run_hedged_attempts};
 use moefed_protocol::NodeSpec;
 use tokio::time::{Instant, sleep, timeout};
@@ -30,6 +31,16 @@ impl Controller {
     pub(super) async fn run_api_probes(self: Arc<Self>) {
         let has_route = AtomicBool::new(false);
         tokio::join!(biased; self.detect_api_outages(&has_route), self.detect_unreachable_addresses(&has_route));
+    }
+
+    /// Gives a named study's controller the results of the default study's probes.
+    pub(super) fn copy_api_reachability(&self) {
+        let Some(cluster) = &self.cluster else { return };
+        self.is_api_unreachable.store(cluster.is_api_unreachable.load(Ordering::Relaxed), Ordering::Relaxed);
+        let cluster_health = cluster.health.lock();
+        for (node, health) in self.health.lock().iter_mut() {
+            health.is_api_unreachable = cluster_health.get(node).is_some_and(|health| health.is_api_unreachable);
+        }
     }
 
     /// Sets `has_route` while some address has answered recently.
@@ -102,10 +113,14 @@ impl Controller {
 
     /// Returns for how long after its last answer an address counts as unreachable for the sites too.
     fn get_max_api_outage(&self) -> Duration {
-        self.context.ledger.read(|ledger| {
-            let period = ledger.get_max_period();
-            period.saturating_add(ledger.get_settings().get_max_close_delay(period))
-        })
+        let get_max_outage = |study: &Ledger| {
+            let period = study.get_max_period();
+            period.saturating_add(study.get_settings().get_max_close_delay(period))
+        };
+        self.context
+            .ledger
+            .read(|ledger| ledger.iterate_studies().map(|(_, it)| get_max_outage(it)).max())
+            .unwrap_or_default()
     }
 
     async fn probe_api_address(&self, node: &NodeSpec) -> bool {

@@ -36,7 +36,7 @@ impl Controller {
     async fn propose_records(&self, keys: Vec<String>) -> Result<(), ApiError> {
         let (ledger, mut records, mut byte_count) = (&self.context.ledger, Vec::new(), 0);
         for key in keys {
-            let value = match ledger.consensus.read_archive(&key).await {
+            let value = match ledger.read_encoded_record(&key).await {
                 Err(ConsensusError::RecordLost(_)) => Default::default(),
                 result => result.map_err(convert_consensus_error)?.unwrap_or_default(),
             };

@@ -30,6 +30,7 @@ impl Controller {
                 context.upload_activity.retain_uploads(is_pending);
             });
             if self.is_leader() {
+                self.copy_api_reachability();
                 self.send_heartbeats();
             } else {
                 self.health.lock().clear();
@@ -98,7 +99,7 @@ impl Controller {
 
     async fn send_heartbeat(self: Arc<Self>, node: NodeSpec, view: Arc<ClusterView>) {
         let (sent_at, leader_index) = (Instant::now(), self.context.ledger.get_applied_index());
-        let replacement_delay = self.context.ledger.read(get_replacement_delay);
+        let replacement_delay = self.context.ledger.read_cluster(get_replacement_delay);
         let result = self
             .context
             .rpc

@@ -60,7 +60,8 @@ impl Controller {
             let is_new_term = checked_state.0 != term;
             let is_new_failure =
                 std::mem::replace(&mut checked_state, state) != checked_state && !view.down_nodes.is_empty();
-            let slow_nodes: NodeSet = view.slow_nodes.iterate_reported().collect();
+            let views = Vec::from_iter(self.context.list_study_contexts().iter().map(|it| it.view.get_current()));
+            let slow_nodes: NodeSet = views.iter().flat_map(|view| view.slow_nodes.iterate_reported()).collect();
             let is_slow = slow_nodes.contains(&self.context.config.node_id);
             if is_new_term || is_new_failure || is_slow || is_blocked || is_stalled {
                 let is_only_slow = is_slow && view.down_nodes.is_empty() && !is_stalled;
@@ -93,7 +94,7 @@ impl Controller {
         };
         let voters = self.context.ledger.consensus.get_status().voters;
         2 * voters.iter().filter(|voter| links.contains(&NodeId(**voter))).count() > voters.len()
-            && self.context.ledger.read(|ledger| ledger.get_placement().stripes.iter().all(has_majority))
+            && self.context.ledger.read(|ledger| ledger.iterate_all_stripes().all(has_majority))
     }
 
     /// Returns whether each stripe has a replica in `leader_links` that can copy a chunk to a majority in
@@ -102,7 +103,7 @@ impl Controller {
         let has_link = |from, to| links_by_node.get(&from).is_none_or(|links| links.contains(&to));
         let can_copy = |from, to| leader_links.contains(&to) && has_link(from, to) && has_link(to, from);
         self.context.ledger.read(|ledger| {
-            ledger.get_placement().stripes.iter().all(|stripe| {
+            ledger.iterate_all_stripes().all(|stripe| {
                 let mut replicas = stripe.replicas.iter().filter(|replica| leader_links.contains(replica));
                 replicas.any(|replica| stripe.has_majority(|node| can_copy(*replica, node)))
             })

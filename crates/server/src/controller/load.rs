@@ -25,8 +25,14 @@ impl Controller {
             ((version, deadline_ms), duration_ms, published_at_ms.max(deadline_ms.saturating_sub(duration_ms)))
         });
         let unavailable_nodes = &view.down_nodes | &view.unwritable_nodes;
-        let has_majorities =
-            unavailable_nodes.is_empty() || self.has_stripe_majorities(|node| !unavailable_nodes.contains(&node));
+        let has_majorities = unavailable_nodes.is_empty()
+            || self.context.ledger.read(|ledger| {
+                ledger
+                    .get_placement()
+                    .stripes
+                    .iter()
+                    .all(|stripe| stripe.has_majority(|node| !unavailable_nodes.contains(&node)))
+            });
         let is_available = has_majorities && !self.is_api_unreachable.load(Ordering::Relaxed);
         let delays = self.map_reports(|report| report.load.has_delayed_chunks);
         let sample = LoadSample {

@@ -106,7 +106,7 @@ impl Controller {
         let Some(capacities) = self.list_capacities() else { return Ok(()) };
         let (applied_index, replaceable_nodes) = (ledger.get_applied_index(), self.list_replaceable_nodes());
         let unreachable_sources = self.list_unreachable_sources();
-        let recently_unlinked_nodes = self.list_recently_unlinked_nodes(ledger.read(get_replacement_delay));
+        let recently_unlinked_nodes = self.list_recently_unlinked_nodes(ledger.read_cluster(get_replacement_delay));
         let (input, planner) = ledger.read(|ledger| {
             let (placement_epoch, nodes) = (ledger.get_placement().epoch, ledger.iterate_nodes().cloned().collect());
             let input = Some(PlanInput {
@@ -187,6 +187,9 @@ impl Controller {
     }
 
     fn list_updates(&self, ledger: &Ledger, completed_moves: Vec<(StripeIndex, u64)>) -> Vec<Operation> {
+        if !ledger.is_default_study() {
+            return Vec::from_iter((!completed_moves.is_empty()).then_some(Operation::CompleteMoves(completed_moves)));
+        }
         let health_by_node = self.health.lock();
         let mut operations = Vec::new();
         for node in ledger.iterate_nodes() {

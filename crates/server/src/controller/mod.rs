@@ -1,4 +1,4 @@
-//! The duties of the ledger leader. Every node runs these tasks, and they act only while it leads.
+//! The duties of the ledger leader. Every node runs these tasks for each study, and they act only while it leads.
 //!
 //! The controller keeps no durable state. The ledger cannot check a decision that depends on the leader's timers or on
 //! the nodes' reports, so such a decision is proposed only in the term in which those were read.
@@ -23,7 +23,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use moefed_platform::process::spawn_essential;
 use moefed_protocol::NodeId;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -33,8 +32,10 @@ use crate::failure_detector::TICK_INTERVAL;
 use crate::node::NodeContext;
 use crate::probes::NodeReport;
 
-struct Controller {
+pub(crate) struct Controller {
     context: NodeContext,
+    /// In a named study, the default study's controller, which has the duties for the whole cluster.
+    cluster: Option<Arc<Controller>>,
     /// Empty while this node does not lead.
     health: Mutex<BTreeMap<NodeId, NodeHealth>>,
     publication_delay: Mutex<Option<String>>,
@@ -43,30 +44,35 @@ struct Controller {
     is_api_unreachable: AtomicBool,
 }
 
-pub(crate) fn spawn_tasks(context: &NodeContext) {
-    let controller = Arc::new(Controller {
-        context: context.clone(),
-        health: Mutex::default(),
-        publication_delay: Mutex::default(),
-        node_removed_at: Mutex::default(),
-        is_api_unreachable: AtomicBool::default(),
-    });
-    spawn_essential(controller.clone().run_manifest_archival());
-    spawn_essential(controller.clone().run_archive_indexing());
-    spawn_essential(controller.clone().run_heartbeats());
-    spawn_essential(controller.clone().run_api_probes());
-    spawn_essential(controller.clone().run_leadership());
-    spawn_essential(controller.clone().run_voter_replacement());
-    spawn_essential(controller.clone().run_storage_declarations());
-    spawn_essential(controller.clone().run_leases());
-    spawn_essential(controller.clone().run_holds());
-    spawn_essential(controller.clone().run_rounds());
-    spawn_essential(controller.clone().run_link_checks());
-    spawn_essential(controller.clone().run_substitutions());
-    spawn_essential(controller.run_membership());
-}
-
 impl Controller {
+    pub(crate) fn start(context: &NodeContext, cluster: Option<Arc<Self>>) -> Arc<Self> {
+        let controller = Arc::new(Self {
+            context: context.clone(),
+            cluster,
+            health: Mutex::default(),
+            publication_delay: Mutex::default(),
+            node_removed_at: Mutex::default(),
+            is_api_unreachable: AtomicBool::default(),
+        });
+        let ledger = &context.ledger;
+        ledger.spawn_task(controller.clone().run_manifest_archival());
+        ledger.spawn_task(controller.clone().run_archive_indexing());
+        ledger.spawn_task(controller.clone().run_heartbeats());
+        if context.is_default_study() {
+            ledger.spawn_task(controller.clone().run_api_probes());
+            ledger.spawn_task(controller.clone().run_leadership());
+            ledger.spawn_task(controller.clone().run_voter_replacement());
+            ledger.spawn_task(controller.clone().run_storage_declarations());
+        }
+        ledger.spawn_task(controller.clone().run_leases());
+        ledger.spawn_task(controller.clone().run_holds());
+        ledger.spawn_task(controller.clone().run_rounds());
+        ledger.spawn_task(controller.clone().run_link_checks());
+        ledger.spawn_task(controller.clone().run_substitutions());
+        ledger.spawn_task(controller.clone().run_membership());
+        controller
+    }
+
     fn is_leader(&self) -> bool {
         *self.context.ledger.consensus.subscribe_leader().borrow() == Some(self.context.config.node_id.0)
     }
@@ -77,9 +83,9 @@ impl Controller {
         health_by_node.iter().filter_map(|(node, health)| Some((*node, read(health.get_current_report()?)))).collect()
     }
 
+    /// In the default study, it covers the stripes of all studies.
     fn has_stripe_majorities(&self, is_available: impl Fn(NodeId) -> bool) -> bool {
-        let ledger = &self.context.ledger;
-        ledger.read(|ledger| ledger.get_placement().stripes.iter().all(|stripe| stripe.has_majority(&is_available)))
+        self.context.ledger.read(|ledger| ledger.iterate_all_stripes().all(|stripe| stripe.has_majority(&is_available)))
     }
 
     /// Returns the term in which this node leads.

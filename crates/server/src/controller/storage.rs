@@ -86,9 +86,9 @@ impl Controller {
         samples: &mut BTreeMap<NodeId, VecDeque<u64>>,
     ) -> BTreeMap<NodeId, NodeStorage> {
         let (accounted_bytes, health_by_node) =
-            (ledger.count_accounted_bytes().unwrap_or_default(), self.health.lock());
+            (ledger.count_all_accounted_bytes().unwrap_or_default(), self.health.lock());
         // With ample space the availability decides nothing, so a failure need not cost an entry.
-        let has_ample_space = !ledger.is_storage_limited();
+        let has_ample_space = !ledger.iterate_studies().any(|(_, study)| study.is_storage_limited());
         let declarations = ledger.iterate_nodes().filter(|_| has_account(ledger)).filter_map(|record| {
             let node = record.spec.id;
             let (health, accounted_bytes) =

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use moefed_ledger::{Ledger, SubmissionLookup};
 use moefed_merge::list_capped_tokens;
-use moefed_protocol::admin::{AccountState, Role};
+use moefed_protocol::admin::AccountState;
 use moefed_protocol::round::{Contribution, RoundRecord};
 use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, RefusalReason, TokenCounts, Version};
 use serde::Serialize;
@@ -107,7 +107,7 @@ async fn list_private_sites<'a>(context: &NodeContext, record: &'a RoundRecord) 
 
 fn list_account_states<'a>(ledger: &'a Ledger, record: &'a RoundRecord) -> BTreeMap<&'a str, AccountState> {
     if record.closed_at_ms.is_none() && record.published_at_ms.is_none() {
-        let accounts = ledger.iterate_accounts().filter(|account| account.spec.role == Role::Site);
+        let accounts = ledger.iterate_sites();
         return accounts.map(|account| (account.spec.name.as_str(), account.state)).collect();
     }
     let contributors = record.contributions.iter().map(|entry| &entry.site);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use moefed_ledger::{BaseHistory, Ledger};
 use moefed_protocol::SubmissionId;
-use moefed_protocol::admin::{AccountState, Role};
+use moefed_protocol::admin::AccountState;
 
 use super::delay::{ANNOUNCEMENT_DURATION, DelayClock, FAILOVER_DURATION};
 use super::uploads::UploadReport;
@@ -67,7 +67,7 @@ impl OverdueRound {
 
 /// Yields each active site's history for the open round's base.
 pub(super) fn iterate_open_histories(ledger: &Ledger) -> impl Iterator<Item = Option<&BaseHistory>> {
-    let sites = ledger.iterate_accounts().filter(|it| it.spec.role == Role::Site && it.state == AccountState::Active);
+    let sites = ledger.iterate_sites().filter(|it| it.state == AccountState::Active);
     sites.map(|account| {
         let mut histories = ledger.iterate_histories(&account.spec.name);
         histories.find(|(base, _)| *base == ledger.get_latest_version()).map(|(_, history)| history)

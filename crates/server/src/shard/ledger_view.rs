@@ -7,6 +7,7 @@ use futures::future::BoxFuture;
 use moefed_aggregation::ClosingWeights;
 use moefed_blobs::{Catalog, ExpectedBlobs};
 use moefed_ledger::{Ledger, NodeState};
+use moefed_platform::process::spawn_essential;
 use moefed_protocol::{
     ApiError, ErrorCode, Hash, ManifestSummary, ModelLayout, NodeId, NodeSpec, StripeIndex, StripePlacement,
     SubmissionId,
@@ -31,6 +32,11 @@ pub trait LedgerView: Send + Sync {
     async fn wait_for_read_barrier(&self) -> Result<u64, ApiError>;
     /// Returns the manifest if the ledger has moved it to the archive and not deleted it.
     async fn read_archived_manifest(&self, id: SubmissionId) -> Result<Option<Arc<ManifestSummary>>, ApiError>;
+
+    /// Spawns an essential task that ends when the study is deleted.
+    fn spawn_task(&self, task: BoxFuture<'static, ()>) {
+        spawn_essential(task);
+    }
 
     /// Returns a manifest from the state or the archive. The error's code is `Released` if no retry can succeed.
     async fn load_manifest(&self, id: SubmissionId) -> Result<Arc<ManifestSummary>, ApiError> {

@@ -27,7 +27,6 @@ use moefed_blobs::{
     STORE_BLOB, Scrubber, run_release,
 };
 use moefed_ledger::Ledger;
-use moefed_platform::process::spawn_essential;
 use moefed_protocol::NodeId;
 use moefed_protocol::config::NodeResources;
 use moefed_protocol::status::ShardReport;
@@ -48,6 +47,7 @@ use self::remote_release::{LIST_RELEASED_KEYS, list_released_keys};
 use self::rounds::RoundDriver;
 use self::uploads::Uploads;
 use self::version_check::{PROBE_BLOBS, VersionChecker};
+use crate::replicated_ledger::ReplicatedLedger;
 
 #[derive(Clone)]
 pub struct Shard {
@@ -63,10 +63,11 @@ pub struct Shard {
 }
 
 impl Shard {
-    /// Starts the background tasks, which run until the process ends.
+    /// Starts the background tasks, which run until the study is deleted. The caller runs [`Store::run_reclaim`].
     pub fn start(
         resources: &NodeResources,
         store: Store,
+        cache: Cache,
         local_lists: LocalChunkLists,
         view: Arc<dyn LedgerView>,
         rpc: Arc<Rpc>,
@@ -75,7 +76,6 @@ impl Shard {
         let closing_weights = watch::Sender::default();
         let ledger = Arc::new(LedgerReader(view, closing_weights.clone()));
         let peers = Arc::new(Peers::new(rpc.clone(), ledger.clone(), health));
-        let cache = Cache::new(resources.buffer_memory_bytes as usize);
         let replica = Arc::new(Replica::new(store, peers.clone(), cache));
         let sums = Arc::new(RunningSums::new(resources.sum_memory_bytes.unwrap_or(u64::MAX)));
         let intake = Arc::new(Intake::new(replica.clone(), sums.clone()));
@@ -104,11 +104,23 @@ impl Shard {
             scrubber: Arc::new(Scrubber::new(replica.store.clone(), resources.scrub_bytes_per_second)),
             replica,
         };
-        spawn_essential(shard.clone().run_background_tasks());
-        spawn_essential(shard.chunk_lists.clone().run_maintenance());
-        spawn_essential(prepare_downloads(shard.downloads.clone(), new_weights_receiver));
+        shard.spawn_task(shard.clone().run_background_tasks());
+        shard.spawn_task(shard.chunk_lists.clone().run_maintenance());
+        shard.spawn_task(prepare_downloads(shard.downloads.clone(), new_weights_receiver));
         shard.register_handlers(&rpc);
         shard
+    }
+
+    fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.rounds.ledger.0.spawn_task(Box::pin(task));
+    }
+
+    /// Starts the tasks that need more of the ledger than a [`LedgerView`].
+    pub(crate) fn spawn_ledger_tasks(&self, ledger: &Arc<ReplicatedLedger>, checks_invariants: bool) {
+        self.spawn_task(self.clone().run_remote_release(ledger.clone()));
+        if checks_invariants {
+            self.spawn_task(self.clone().check_invariants());
+        }
     }
 
     async fn run_background_tasks(self) {
@@ -117,9 +129,7 @@ impl Shard {
             ledger.wait_until_current().await;
             ledger.list_expected_blobs()
         };
-        spawn_essential(async move { scrubber.run_scrubs(expected_blobs).await });
-        let store = self.replica.store.clone();
-        spawn_essential(async move { store.run_reclaim().await });
+        self.spawn_task(async move { scrubber.run_scrubs(expected_blobs).await });
         // A restarted node's ledger may lack entries that its store already reflects.
         self.rounds.ledger.wait_until_current().await;
         let (replica, sums) = (self.replica.clone(), self.rounds.sums.clone());
@@ -132,8 +142,8 @@ impl Shard {
             }
             sums.release_chunk(submission, stripe)
         };
-        spawn_essential(self.rounds.clone().follow_rounds());
-        spawn_essential(async move { run_release(&replica, prepare_removal).await });
+        self.spawn_task(self.rounds.clone().follow_rounds());
+        self.spawn_task(async move { run_release(&replica, prepare_removal).await });
         self.repairer.run_repair(&*self.rounds).await;
     }
 
@@ -149,7 +159,7 @@ impl Shard {
     }
 
     pub fn get_report(&self) -> ShardReport {
-        let accounted_bytes = self.rounds.ledger.read(|ledger| ledger.count_accounted_bytes());
+        let accounted_bytes = self.rounds.ledger.read(Ledger::count_all_accounted_bytes);
         ShardReport {
             accounted_bytes: accounted_bytes.map(|bytes| bytes.get(&self.replica.peers.node_id).copied().unwrap_or(0)),
             late_replicas: self.uploads.replicator.delays.list_late_replicas(),

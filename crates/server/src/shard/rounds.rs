@@ -22,7 +22,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(200);
 pub struct RoundDriver {
     pub(super) ledger: Arc<LedgerReader>,
     pub(super) replica: Arc<Replica>,
-    pub(super) sums: Arc<RunningSums>,
+    pub(crate) sums: Arc<RunningSums>,
     pub(super) intake: Arc<Intake>,
     pub(super) publisher: Arc<Publisher>,
 }

@@ -85,6 +85,7 @@ fn sites_reach_no_endpoint_that_shows_deltas_or_counts_of_others() {
             "PUT /v1/privacy",
             "GET /v1/receipts",
             "GET /v1/round",
+            "GET /v1/studies",
             "POST /v1/submissions",
             "GET /v1/submissions/{id}",
             "PUT /v1/submissions/{id}/chunks/{stripe}",

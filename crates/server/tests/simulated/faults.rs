@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use moefed_protocol::admin::AdminAction;
 use moefed_protocol::api::{Liveness, SubmissionState};
+use moefed_protocol::status::ClusterStatus;
 use moefed_protocol::{ErrorCode, NodeId, Version};
 use moefed_test_cluster::{ClusterOptions, TestCluster, run_with_cluster};
 use tokio::time::sleep;
@@ -29,6 +30,12 @@ fn shard_without_a_majority_delays_only_what_needs_it_and_the_round_publishes_wh
         let early_receipt = early.submit(&node).await.unwrap();
         uploaded.begin(&node).await.unwrap();
         uploaded.upload_chunks(&node).await.unwrap();
+        // An upload returns once two replicas have the chunk, and only node 6 will return.
+        let get_received_bytes =
+            |status: &ClusterStatus, index: usize| Some(status.nodes[index].shard.as_ref()?.received_chunk_bytes);
+        let has_all_copies =
+            |status: &ClusterStatus| (7..9).all(|it| get_received_bytes(status, it) == get_received_bytes(status, 6));
+        cluster.wait_for_status("the third copies", has_all_copies).await;
         // No replica remains from which a substitute could fetch the weights.
         (6..9).for_each(|index| cluster.get_node(index).process.crash());
         assert_error(uploaded.commit(&node).await, ErrorCode::Unavailable, "expert 1 without node-6, node-7, node-8");
