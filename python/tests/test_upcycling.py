@@ -83,6 +83,22 @@ def test_outputs_are_unchanged_and_only_load_upcycled_loads_the_model(class_name
         type(model).from_pretrained(tmp_path)
 
 
+def test_sample_inputs_balance_the_routers():
+    def count_unused_experts(**options):
+        model, choices = create_dense_model(BERT), []
+        nn.init.constant_(model.bert.encoder.layer[0].attention.output.LayerNorm.bias, 5)
+        expected = model(inputs).logits
+        assert upcycle(model.train(), [0], expert_count=8, **options).training
+        gate = model.bert.encoder.layer[0].intermediate.gate
+        gate.register_forward_hook(lambda _module, _inputs, logits: choices.append(logits.topk(2).indices))
+        torch.testing.assert_close(model.eval()(inputs).logits, expected)
+        return 8 - len(choices[0].unique())
+
+    inputs = create_inputs(create_dense_model(BERT), 40)
+    assert count_unused_experts() > 0
+    assert count_unused_experts(sample_inputs={"input_ids": inputs, "attention_mask": torch.ones_like(inputs)}) == 0
+
+
 def test_missing_tensor_is_not_initialized_randomly(tmp_path):
     upcycle(create_dense_model(BERT), [-1], expert_count=2).save_pretrained(tmp_path)
     tensors = load_file(path := tmp_path / "model.safetensors")

@@ -3,7 +3,8 @@
 import copy
 import os
 from collections import OrderedDict
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from contextlib import ExitStack
 from operator import attrgetter
 from typing import Any, TypeVar
 
@@ -54,6 +55,7 @@ def upcycle(
     *,
     top_k: int = 2,
     shared_modules: Sequence[str] | None = None,
+    sample_inputs: Mapping[str, Any] | None = None,
 ) -> ModelT:
     """Replace feed-forward layers of `model` in place by `expert_count` copies and a random router, and return it.
 
@@ -62,6 +64,7 @@ def upcycle(
         shared_modules: The paths of the modules that all sites train together. Everything else outside the new layers
             is frozen. The default is the head of a model of transformers, unless it predicts words, and for any other
             model no change to `requires_grad`.
+        sample_inputs: The keyword arguments of one forward pass on public data, by which the routers are balanced.
     """
     if not 2 <= top_k <= expert_count:
         raise InvalidInputError(
@@ -79,6 +82,8 @@ def upcycle(
     if unknown_paths := set(shared_modules or ()) - dict(model.named_modules()).keys():
         raise InvalidInputError(f"shared_modules has {sorted(unknown_paths)}, which are no modules of the model")
     _replace_layers(model, paths, expert_count, top_k)
+    if sample_inputs is not None:
+        _balance_routers(model, paths, sample_inputs)
     if shared_modules is not None:
         _freeze_backbone(model, [*paths, *shared_modules])
     if is_transformers_model:
@@ -190,6 +195,24 @@ def _replace_layers(model: nn.Module, paths: Sequence[str], expert_count: int, t
                 owner.add_module(name, nn.Identity())
             owner = owner.get_submodule(name)
         owner.register_buffer("weight", last.weight.new_zeros(1))
+
+
+@torch.no_grad()
+def _balance_routers(model: nn.Module, paths: Sequence[str], sample_inputs: Mapping[str, Any]) -> None:
+    """Make each router orthogonal to its mean input, which would otherwise send most tokens to the same experts."""
+
+    def remove_mean(layer: Any, arguments: tuple[Tensor, ...]) -> None:
+        tokens, mask = arguments[0].float(), sample_inputs.get("attention_mask")
+        tokens = tokens[mask.bool()] if mask is not None and mask.shape == tokens.shape[:-1] else tokens.flatten(0, -2)
+        direction = nn.functional.normalize(tokens.mean(0), dim=0)
+        layer.gate.weight -= torch.outer(layer.gate.weight.float() @ direction, direction)
+
+    with ExitStack() as stack:
+        for module in model.modules():
+            stack.callback(setattr, module, "training", module.training)
+        for path in paths:
+            stack.enter_context(model.get_submodule(path).register_forward_pre_hook(remove_mean))
+        model.eval()(**sample_inputs)
 
 
 def _freeze_backbone(model: nn.Module, trained_paths: Sequence[str]) -> None:
