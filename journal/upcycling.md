@@ -62,3 +62,4 @@ The trial's task: ten organ systems from HPO definitions, with MiniLM's last two
 |---|---|
 | Version 0 | 9.8% |
 | Own loop, 8 rounds | 86.6% |
+| Private loop with its default noise, stopped after 8 of 40 rounds | 68.5% |
