@@ -261,3 +261,19 @@ tests:
           - exp_labels: {job: moefed, instance: a, severity: warning}
             exp_annotations:
               summary: No reachable node has an intact copy of an archive record.
+
+  # A node whose table is out of date raises no alert by itself.
+  - interval: 15s
+    input_series:
+      - {series: 'moefed_sites_with_problem{job="moefed", instance="a", state="failed"}', values: 0x40 2x40}
+      - {series: 'moefed_sites_with_problem{job="moefed", instance="b", state="failed"}', values: 0x40 2x40}
+      - {series: 'moefed_sites_with_problem{job="moefed", instance="a", state="silent"}', values: 0x80}
+      - {series: 'moefed_sites_with_problem{job="moefed", instance="b", state="silent"}', values: 5x80}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: MoefedSitesNotTraining, exp_alerts: []}
+      - eval_time: 20m
+        alertname: MoefedSitesNotTraining
+        exp_alerts:
+          - exp_labels: {job: moefed, state: failed, severity: warning}
+            exp_annotations:
+              summary: Sites have failed, await an approval, withhold their training or are silent.

@@ -120,3 +120,10 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A published version contains a submission that is far larger than the other sites'.
+
+      - alert: MoefedSitesNotTraining
+        expr: min by (job, study, state) (moefed_sites_with_problem) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Sites have failed, await an approval, withhold their training or are silent.

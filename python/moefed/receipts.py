@@ -27,6 +27,7 @@ class RefusalReason(StrEnum):
     OUTLIER = "outlier"
     RESERVED_EXPERT = "reserved_expert"
     STUDY_FINISHED = "study_finished"
+    WRONG_PACKAGE = "wrong_package"
 
 
 NEXT_STEPS = {
@@ -39,6 +40,7 @@ NEXT_STEPS = {
     RefusalReason.OUTLIER: "Check the training and the counts (see `outlier`). If they are right, tell the operator.",
     RefusalReason.RESERVED_EXPERT: "Submit again without `get_round().excluded_experts`, which other sites train.",
     RefusalReason.STUDY_FINISHED: "The operator has finished the study. Sync to get its final version.",
+    RefusalReason.WRONG_PACKAGE: "The study accepts only its current package, which `moefed site agent` runs.",
 }
 
 
@@ -71,6 +73,8 @@ class Receipt:
     """For an acknowledged private step, the most that any of the site's patients can have spent."""
     timeline: str | None = field(default=None, kw_only=True)
     """The creation, study or restore of the cluster that issued the receipt; None below feature level 5."""
+    package_hash: str | None = field(default=None, kw_only=True)
+    """The study package that the submission declared."""
     is_in_model: bool | None = field(default=None, kw_only=True, compare=False)
     """Whether the model that the site saw last counts the submission, or the original of a duplicate. A restore or
     another study can end that. Only `list_receipts` sets it."""
@@ -105,5 +109,6 @@ def parse_receipt(value: dict[str, Any]) -> Receipt:
         encoding=value.get("encoding"),
         max_epsilon=value.get("max_epsilon"),
         timeline=value.get("timeline"),
+        package_hash=value.get("package_hash"),
         is_in_model=value.get("is_in_model"),
     )

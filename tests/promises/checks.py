@@ -19,6 +19,7 @@ from .observer import ALARM_METRICS
 
 DEFAULT_POLICY = {"gate_weighting": "per_row", "site_token_cap": None}
 MANIFEST_KEYS = {"base_version", "chunks", "cluster_id", "encoding", "nonce", "site", "tokens"}
+OPTIONAL_MANIFEST_KEYS = {"unused_tensors", "privacy", "training_config_hash", "package_hash"}
 # An encoded stripe exceeds its f32 size by at most this header (docs/encodings.md).
 STRIPE_HEADER_BYTES = 10
 # A small expert is split further than `stripe_bytes` requires.
@@ -378,7 +379,7 @@ def check_access_control(analysis):
 def check_data_minimization(analysis):
     """P7: a manifest has only the documented fields, and no node stores a token or a deltas file's metadata."""
     for event in analysis.select_events("manifest", status=200):
-        if event["output"].keys() - {"unused_tensors", "privacy", "training_config_hash"} != MANIFEST_KEYS:
+        if event["output"].keys() - OPTIONAL_MANIFEST_KEYS != MANIFEST_KEYS:
             yield f"undocumented manifest fields in {event}"
     for event in analysis.select_events("scan"):
         yield from (f"{path} contains the secret of {name}" for path, name in event["matches"])

@@ -293,6 +293,7 @@ mod tests {
             privacy: None,
             unused_tensors: Default::default(),
             training_config_hash: None,
+            package_hash: None,
         };
         Chunk::find(manifest.compute_id(), Arc::new(manifest.summarize(FeatureLevel::LATEST)), STRIPE).unwrap()
     }

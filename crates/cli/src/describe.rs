@@ -26,6 +26,10 @@ pub fn format_optional(value: Option<impl ToString>) -> String {
     value.map_or("-".into(), |value| value.to_string())
 }
 
+pub fn format_short_hash(hash: Option<moefed_protocol::Hash>) -> String {
+    format!("{:.12}", format_optional(hash))
+}
+
 pub fn format_list(values: impl IntoIterator<Item = impl ToString>) -> String {
     let texts: Vec<_> = values.into_iter().map(|value| value.to_string()).collect();
     if texts.is_empty() { "none".into() } else { texts.join(", ") }
@@ -44,10 +48,11 @@ pub fn format_receipts(receipts: &[ListedReceipt]) -> String {
             format_optional(receipt.round),
             format_variant(receipt.reason),
             if *is_in_model { "yes" } else { "no" }.into(),
+            format_short_hash(receipt.package_hash),
             receipt.submission_id.to_string(),
         ]
     });
-    format_table(["BASE", "VERDICT", "ROUND", "REASON", "IN_MODEL", "SUBMISSION"], rows)
+    format_table(["BASE", "VERDICT", "ROUND", "REASON", "IN_MODEL", "PACKAGE", "SUBMISSION"], rows)
 }
 
 pub fn format_reservations(settings: &Settings) -> String {
@@ -105,6 +110,9 @@ pub fn describe_action(action: &AdminAction) -> String {
         AdminAction::SetStudySites { sites: None } => "admit every site to the study".into(),
         AdminAction::SetStudySites { sites: Some(sites) } => format!("limit the study to {} sites", sites.len()),
         AdminAction::SetStudyOperators { operators } => format!("set the study's operators to {operators:?}"),
+        AdminAction::PublishPackage { package } => {
+            format!("publish package {} (signatures: {})", package.hash, package.signatures.len())
+        }
         AdminAction::ConfirmRestore => "confirm the restore".into(),
         AdminAction::AddNode { node } => format!("add node {}", node.name),
         AdminAction::DrainNode { name } => format!("drain node {name}"),

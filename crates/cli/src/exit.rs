@@ -69,6 +69,7 @@ fn classify_error(error: &(dyn std::error::Error + 'static)) -> Option<ExitStatu
     }
     let is_bad_input = error.is::<ConfigError>()
         || error.is::<InputError>()
+        || matches!(error.downcast_ref(), Some(moefed_package::PackageError::Invalid(_)))
         || error.is::<LayoutError>()
         || matches!(error.downcast_ref(), Some(NodeError::InvalidConfig(_)))
         || error.downcast_ref().is_some_and(CheckpointError::is_bad_input);

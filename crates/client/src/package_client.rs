@@ -5,10 +5,10 @@ use std::sync::Arc;
 use moefed_package::{Approvals, FailureLogs, Package};
 use moefed_platform::process::run_blocking;
 use moefed_platform::{FileSystem, OsFileSystem, Transport};
-use moefed_protocol::Hash;
 use moefed_protocol::config::SiteConfig;
-use moefed_protocol::package::{MAX_PACKAGE_BYTES, PackageOffer, PublishedPackage};
+use moefed_protocol::package::{MAX_PACKAGE_BYTES, PackageOffer, PublishedPackage, parse_study_identity};
 use moefed_protocol::site_state::AgentState;
+use moefed_protocol::{Hash, quote_excerpt};
 
 use crate::connection::{Connection, Request, create_transport};
 use crate::{ClientError, ClientOptions, Result};
@@ -47,7 +47,7 @@ impl PackageClient {
     pub async fn report_state(&self, package_hash: Option<Hash>, state: &AgentState) -> Result<PackageOffer> {
         let (failure_logs, state) = (self.failure_logs.clone(), state.clone());
         let report = run_blocking(move || failure_logs.build_report(package_hash, &state)).await?;
-        self.connection.request_json(Request::put_json("/v1/site-state".into(), &report)).await
+        request_offer(&self.connection, Request::put_json("/v1/site-state".into(), &report)).await
     }
 
     /// Returns the site's copy if it has one. The result has the hash `published.hash`, but need not be approved.
@@ -73,7 +73,16 @@ pub(crate) fn format_block_path(hash: Hash) -> String {
 }
 
 pub(crate) async fn fetch_offer(connection: &Arc<Connection>) -> Result<PackageOffer> {
-    connection.request_json(Request::get("/v1/package".into())).await
+    request_offer(connection, Request::get("/v1/package".into())).await
+}
+
+/// The study's identity is printed and names a budget, so it must be well-formed and have the requested name.
+async fn request_offer(connection: &Arc<Connection>, request: Request) -> Result<PackageOffer> {
+    let offer: PackageOffer = connection.request_json(request).await?;
+    if parse_study_identity(&offer.study).is_none_or(|(name, _)| name != connection.study) {
+        return Err(ClientError::InvalidResponse(format!("the offer is for study {}", quote_excerpt(&offer.study))));
+    }
+    Ok(offer)
 }
 
 pub(crate) async fn download_package(connection: &Arc<Connection>, published: &PublishedPackage) -> Result<Package> {

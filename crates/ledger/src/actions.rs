@@ -153,6 +153,7 @@ impl Ledger {
             AdminAction::RotateToken { name, token_hash } => {
                 self.change_account(name, |accounts| accounts.rotate_token(name, *token_hash))?;
             }
+            AdminAction::PublishPackage { package } => self.publish_package(package)?,
             AdminAction::ConfirmRestore => self.confirm_restore(time_ms),
             AdminAction::CreateStudy { .. } => return Err(ApiError::invalid_input("POST /v1/studies creates a study")),
             AdminAction::DeleteStudy { name, id } => self.delete_study(name, *id, archive)?,

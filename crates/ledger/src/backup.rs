@@ -41,6 +41,7 @@ impl Ledger {
             .chain((0..self.get_action_count()).map(format_action_key))
             .chain(self.iterate_evaluated_versions(last_version).map(format_evaluation_key))
             .chain(self.layout.iter().flat_map(|layout| layout.get_spec().files.iterate_block_keys()))
+            .chain(self.packages.block_hashes.iter().copied().map(moefed_protocol::package::format_package_block_key))
     }
 
     pub fn create_backup(&self, time_ms: u64) -> Result<Backup, ApiError> {
@@ -84,6 +85,7 @@ impl Ledger {
                 .collect(),
             known_nodes: if self.is_default_study() { self.list_known_nodes() } else { Vec::new() },
             site_privacy: self.list_latest_charges(),
+            packages: self.packages.clone(),
             study: self.study_name.clone(),
             members: self.members.clone(),
             named_studies: (self.studies.by_index.values().filter(|study| study.is_open()))

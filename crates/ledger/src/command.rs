@@ -140,6 +140,7 @@ pub enum Operation {
         site: String,
         report: FitReport,
     },
+    StorePackageBlock(Bytes),
     /// Ends the reports and charges of a finished study, until a revert or a resume.
     SetStudyReadOnly,
     /// At feature level 4: releases a base within `max_staleness`.
@@ -207,6 +208,7 @@ impl RequiredLevel for Operation {
             Self::ReportFit { site, report } => combine_levels!(V5, site, report),
             Self::InStudy { study: _, operation } => combine_levels!(V5, operation),
             Self::CreateStudy { operator, study, timeline } => combine_levels!(V5, operator, study, timeline),
+            Self::StorePackageBlock(_) => FeatureLevel::V5,
             Self::SetStudyReadOnly => FeatureLevel::V4,
             Self::StartPeriod { round } => combine_levels!(V5, round),
             Self::DeclareStorage(_) | Self::SetLeases(_) => FeatureLevel::V5,

@@ -26,6 +26,7 @@ mod nodes;
 mod outlier_rule;
 mod outlier_window;
 mod outliers;
+mod packages;
 mod participation;
 pub mod placement;
 pub mod plan;

@@ -68,6 +68,7 @@ pub(crate) fn create_refusal(
         outlier: None,
         encoding: None,
         max_epsilon: None,
+        package_hash: None,
         timeline,
     }
 }

@@ -162,6 +162,7 @@ impl Ledger {
         if let Some(target) = restore.reverted_to {
             self.exclude_reverted_versions(version, target);
         }
+        self.packages = backup.packages.clone();
         if !self.iterate_archive_keys(backup.version).eq(backup.archive_keys.iter().cloned()) {
             return Err(ApiError::invalid_input("archive_keys does not match the backup's versions and action_count"));
         }

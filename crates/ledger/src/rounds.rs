@@ -59,6 +59,8 @@ pub struct Round {
     /// From feature level 5 on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub experts_without_noise: Option<BTreeSet<ExpertIndex>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub package_hash: Option<Hash>,
 }
 
 /// A revert that waits for the publication of the rounds before it.
@@ -148,6 +150,7 @@ impl Ledger {
                 magnitude: record.magnitude,
                 encoding: record.manifest.encoding,
                 unused_tensors: record.manifest.unused_tensors.clone(),
+                package_hash: record.manifest.package_hash,
             }
         });
         Some(RoundRecord {
@@ -165,6 +168,7 @@ impl Ledger {
             training_config: state.training_config.clone(),
             reservations: state.reservations.clone(),
             has_masks: state.has_masks,
+            package_hash: state.package_hash,
             refusals: state.refusals.clone(),
             uncounted_sites: match state.closed_at_ms {
                 Some(_) => state.uncounted_sites.clone(),
@@ -183,6 +187,7 @@ impl Ledger {
         let feature_level = self.feature_level.get_merge_level();
         let state = Round { feature_level, opened_at_ms: time_ms, ..Round::default() };
         self.rounds.insert(round, state);
+        self.activate_next_package(None);
         self.copy_settings_to_round();
         self.start_period(period_start_ms);
     }
@@ -223,7 +228,10 @@ impl Ledger {
                 && Some(refusal.base_version) == self.open_round.get_previous()
                 && matches!(
                     refusal.reason,
-                    RefusalReason::Outlier | RefusalReason::ReservedExpert | RefusalReason::StudyFinished
+                    RefusalReason::Outlier
+                        | RefusalReason::ReservedExpert
+                        | RefusalReason::StudyFinished
+                        | RefusalReason::WrongPackage
                 )
         };
         self.get_round(self.open_round).is_some_and(|round| {

@@ -155,6 +155,10 @@ pub struct Ledger {
     pub(crate) storage: Option<StorageAccount>,
     #[serde(skip_serializing_if = "is_default")]
     pub(crate) offered_rates: OfferedRates,
+    #[serde(skip_serializing_if = "is_default")]
+    pub(crate) packages: moefed_protocol::package::PackageCatalog,
+    #[serde(skip_serializing_if = "is_default")]
+    pub(crate) replaced_packages: Vec<crate::packages::ReplacedPackage>,
 }
 
 impl Serialize for Ledger {
@@ -235,6 +239,7 @@ impl Ledger {
             Operation::DeclareStorage(declarations) => self.declare_storage(&declarations),
             Operation::SetLeases(leases) => self.set_leases(leases),
             Operation::RecordRoundBytes { round, stripe_bytes } => self.record_round_bytes(round, stripe_bytes),
+            Operation::StorePackageBlock(block) => self.store_package_block(&block, archive),
             Operation::SetStudyReadOnly => self.set_read_only(),
             Operation::EvictSubmissions(ids) => self.evict_submissions(&ids),
             Operation::ExecuteAction { operator, request } => self.execute_action(operator, request, time_ms, archive),

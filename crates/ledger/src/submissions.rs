@@ -143,10 +143,10 @@ impl Ledger {
             SubmissionLookup::Decided(self.refuse_stale_base(site, id, base_version, time_ms)?)
         } else if base_version > self.latest_version {
             SubmissionLookup::Decided(self.refuse_unknown_base(site, id, base_version)?)
-        } else if self.is_finished || self.violates_reservations(&manifest) {
-            let reason = if self.is_finished { RefusalReason::StudyFinished } else { RefusalReason::ReservedExpert };
+        } else if let Some(reason) = self.find_refusal_reason(&manifest) {
             self.check_refusal_limit(site, base_version)?;
-            let refusal = self.create_refusal(site, id, base_version, reason);
+            let package_hash = manifest.package_hash.filter(|_| reason == RefusalReason::WrongPackage);
+            let refusal = Receipt { package_hash, ..self.create_refusal(site, id, base_version, reason) };
             self.get_history_mut(site, base_version).refusals.push(refusal.clone());
             SubmissionLookup::Decided(refusal)
         } else {
@@ -158,6 +158,16 @@ impl Ledger {
             self.new_refusals.push(refusal.clone());
         }
         Ok(Outcome::Submission(lookup))
+    }
+
+    fn find_refusal_reason(&self, manifest: &ManifestSummary) -> Option<RefusalReason> {
+        if self.is_finished {
+            Some(RefusalReason::StudyFinished)
+        } else if self.has_wrong_package(manifest) {
+            Some(RefusalReason::WrongPackage)
+        } else {
+            self.violates_reservations(manifest).then_some(RefusalReason::ReservedExpert)
+        }
     }
 
     /// The refusal is recorded, because it must still hold once the base is published.
@@ -286,6 +296,7 @@ impl Ledger {
             original: None,
             outlier: None,
             encoding: self.submissions[&id].manifest.encoding,
+            package_hash: self.submissions[&id].manifest.package_hash,
             max_epsilon: self.submissions[&id]
                 .manifest
                 .get_noise()

@@ -20,6 +20,8 @@ use serde::{Deserialize, Serialize};
 use crate::error::{ensure_valid, read_optional_file};
 use crate::{Package, PackageError, Result, verify_signature};
 
+/// In a withdrawal.
+pub const ALL_STUDIES: &str = "*";
 const LOG_FORMAT: u32 = 1;
 const LOG_FILE: &str = "log";
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
@@ -60,6 +62,11 @@ pub struct ApprovalEvent {
 }
 
 impl ApprovalEvent {
+    fn covers_study(&self, study: &str) -> bool {
+        let name = study.split_once('@').map_or(study, |(name, _)| name);
+        self.study == study || (self.action == ApprovalAction::Withdrawn && [name, ALL_STUDIES].contains(&&*self.study))
+    }
+
     fn to_approval(&self) -> Option<Approval> {
         let (max_epsilon, reviewer) = match &self.action {
             ApprovalAction::Approved { max_epsilon } => (*max_epsilon, None),
@@ -76,6 +83,8 @@ impl ApprovalEvent {
 pub struct Approvals {
     file_system: Arc<dyn FileSystem>,
     directory: PathBuf,
+    /// Holds the copies for the configuration's study. The log covers all studies.
+    package_directory: PathBuf,
     cluster_id: String,
     reviewers: Vec<Reviewer>,
 }
@@ -83,7 +92,14 @@ pub struct Approvals {
 impl Approvals {
     pub fn new(config: &SiteConfig, file_system: Arc<dyn FileSystem>) -> Self {
         let (cluster_id, reviewers) = (config.cluster_id.clone(), config.reviewers.clone());
-        Self { file_system, directory: config.state_directory.join("approvals"), cluster_id, reviewers }
+        let package_directory = config.get_study_directory().join("package-archives");
+        Self {
+            file_system,
+            directory: config.state_directory.join("approvals"),
+            package_directory,
+            cluster_id,
+            reviewers,
+        }
     }
 
     /// `max_epsilon` is limited to the package's request, which is also its default.
@@ -96,7 +112,8 @@ impl Approvals {
         Ok(self.append_event(study, package.get_hash(), action)?.to_approval().expect("the action is an approval"))
     }
 
-    /// Also blocks every signature of the package, until the hospital approves it again.
+    /// Also blocks every signature of the package, until the hospital approves it again. `study` may also be a name
+    /// without an id, or [`ALL_STUDIES`].
     pub fn withdraw(&self, study: &str, package_hash: Hash) -> Result<()> {
         self.append_event(study, package_hash, ApprovalAction::Withdrawn).map(drop)
     }
@@ -177,7 +194,10 @@ impl Approvals {
     /// disk with packages that nobody approves.
     pub fn remove_unapproved_packages(&self, offered_hashes: &[Hash]) -> Result<()> {
         let (_lock, events) = (self.lock_directory()?, self.list_events()?);
-        let names = self.file_system.list_directory(&self.directory).map_err(PackageError::wrap_io(&self.directory))?;
+        let names = self
+            .file_system
+            .list_directory(&self.package_directory)
+            .map_err(PackageError::wrap_io(&self.package_directory))?;
         for hash in names.iter().filter_map(|name| name.strip_suffix(".tar")?.parse().ok()) {
             if !offered_hashes.contains(&hash) && events.iter().all(|event| event.package_hash != hash) {
                 let path = self.get_package_path(hash);
@@ -188,13 +208,11 @@ impl Approvals {
     }
 
     fn get_package_path(&self, hash: Hash) -> PathBuf {
-        self.directory.join(format!("{hash}.tar"))
+        self.package_directory.join(format!("{hash}.tar"))
     }
 
     fn find_last_event<'a>(&self, events: &'a [ApprovalEvent], study: &str, hash: Hash) -> Option<&'a ApprovalEvent> {
-        events
-            .iter()
-            .rfind(|it| (&it.cluster_id, it.study.as_str(), it.package_hash) == (&self.cluster_id, study, hash))
+        events.iter().rfind(|it| it.cluster_id == self.cluster_id && it.package_hash == hash && it.covers_study(study))
     }
 
     /// Returns the event that then applies, which is the hospital's own if it precedes a signature.
@@ -202,6 +220,7 @@ impl Approvals {
         let (_lock, mut events) = (self.lock_directory()?, self.list_events()?);
         let is_signed = |action: &ApprovalAction| matches!(action, ApprovalAction::Signed { .. });
         if let Some(last) = self.find_last_event(&events, study, package_hash)
+            && action != ApprovalAction::Withdrawn
             && (last.action == action || (is_signed(&action) && !is_signed(&last.action)))
         {
             return Ok(last.clone());
@@ -215,7 +234,9 @@ impl Approvals {
     }
 
     fn lock_directory(&self) -> Result<Box<dyn Send + Sync>> {
-        self.file_system.create_directory(&self.directory).map_err(PackageError::wrap_io(&self.directory))?;
+        for directory in [&self.directory, &self.package_directory] {
+            self.file_system.create_directory(directory).map_err(PackageError::wrap_io(directory))?;
+        }
         let (path, mut attempt_count) = (self.directory.join("lock"), 1);
         loop {
             match self.file_system.lock_file(&path) {

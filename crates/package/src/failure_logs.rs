@@ -44,7 +44,7 @@ pub struct FailureLogs {
 
 impl FailureLogs {
     pub fn new(config: &SiteConfig, file_system: Arc<dyn FileSystem>) -> Self {
-        Self { file_system, directory: config.state_directory.join("failures") }
+        Self { file_system, directory: config.get_study_directory().join("failures") }
     }
 
     /// The output stays at the site.

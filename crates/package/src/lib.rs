@@ -14,7 +14,7 @@ mod selection;
 mod signature;
 mod spec;
 
-pub use approvals::{Approval, ApprovalAction, ApprovalEvent, Approvals};
+pub use approvals::{ALL_STUDIES, Approval, ApprovalAction, ApprovalEvent, Approvals};
 pub use error::{PackageError, Result};
 pub use failure_logs::{FailureLog, FailureLogs};
 pub use package::{MAX_FILE_COUNT, Package};

@@ -214,6 +214,11 @@ pub enum AdminAction {
     },
     /// Lets a restored cluster serve every active account. From feature level 5 on.
     ConfirmRestore,
+    /// Takes effect at once if the open round is empty, and otherwise with the next round. Its blocks must have been
+    /// uploaded. From feature level 5 on.
+    PublishPackage {
+        package: crate::package::PublishedPackage,
+    },
     /// The record of `POST /v1/studies`. It cannot be requested as an action. This and the following are from feature
     /// level 5 on.
     CreateStudy {
@@ -264,6 +269,7 @@ impl AdminAction {
             | Self::FinishStudy
             | Self::CreateStudy { .. }
             | Self::DeleteStudy { .. }
+            | Self::PublishPackage { .. }
             | Self::SetStudySites { .. }
             | Self::SetStudyOperators { .. }
             | Self::ResumeRounds => true,

@@ -137,6 +137,9 @@ pub struct RoundInfo {
     /// Identifies `training_config` in a manifest. Absent if a node of release 0.3.1 answers.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub training_config_hash: Option<Hash>,
+    /// The open round's package, which a manifest must declare.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub package_hash: Option<Hash>,
     /// The experts that the open round reserves for the caller.
     #[serde(default, skip_serializing_if = "crate::is_default")]
     pub reserved_experts: BTreeSet<ExpertIndex>,

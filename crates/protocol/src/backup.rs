@@ -99,6 +99,9 @@ pub struct Backup {
     /// The tokens that were revoked or replaced. A restore revokes each account that has one. From feature level 5 on.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub revoked_token_hashes: BTreeSet<Hash>,
+    /// `archive_keys` has its blocks. From feature level 5 on.
+    #[serde(default, skip_serializing_if = "crate::is_default")]
+    pub packages: crate::package::PackageCatalog,
     /// The name of the study, unless it is the default one. Only the default study's backup has accounts and nodes. This
     /// and the following are from feature level 5 on.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -72,6 +72,8 @@ pub struct ManifestSummary {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub training_config_hash: Option<Hash>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub package_hash: Option<Hash>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) chunk_totals: Option<ChunkTotals>,
 }
 
@@ -121,6 +123,7 @@ impl Manifest {
             unused_tensors: self.unused_tensors.clone(),
             privacy: self.privacy.clone(),
             training_config_hash: self.training_config_hash,
+            package_hash: self.package_hash,
             chunk_totals,
         }
     }
@@ -146,6 +149,7 @@ impl ManifestSummary {
             unused_tensors: self.unused_tensors.clone(),
             privacy: self.privacy.clone(),
             training_config_hash: self.training_config_hash,
+            package_hash: self.package_hash,
         }
     }
 
@@ -233,6 +237,7 @@ mod tests {
             unused_tensors: TensorSet(vec![[1, 2]]),
             privacy: None,
             training_config_hash: None,
+            package_hash: None,
         }
     }
 

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::limits::validate_name;
-use crate::{ApiError, Hash, Version};
+use crate::{ApiError, Hash, TimelineId};
 
 /// The limit on a package's archive, and therefore on its extracted files.
 pub const MAX_PACKAGE_BYTES: usize = 64 << 20;
@@ -92,15 +92,32 @@ pub fn is_valid_epsilon(epsilon: f64) -> bool {
     epsilon.is_finite() && epsilon > 0.0
 }
 
-/// Returns the name to which approvals and signatures are bound. A study that replaces a finished one of the same name
-/// has another `first_version`, and so needs approvals of its own.
-pub fn format_study_identity(name: &str, first_version: Version) -> String {
-    if first_version == Version(0) { name.into() } else { format!("{name}@{first_version}") }
+/// Returns the text to which approvals and signatures are bound. A later study of the same name has another `root_id`,
+/// and so needs approvals of its own. A restore keeps it.
+pub fn format_study_identity(name: &str, root_id: TimelineId) -> String {
+    format!("{name}@{root_id}")
+}
+
+/// The inverse of [`format_study_identity`].
+pub fn parse_study_identity(identity: &str) -> Option<(&str, TimelineId)> {
+    let (name, root_id) = identity.split_once('@')?;
+    let root_id = root_id.parse().ok()?;
+    (validate_name("study", name).is_ok() && identity == format_study_identity(name, root_id))
+        .then_some((name, root_id))
 }
 
 /// Returns the archive key of the block with `hash`.
 pub fn format_package_block_key(hash: Hash) -> String {
     format!("package-{hash:.40}")
+}
+
+/// What the ledger and a backup hold of a study's packages.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PackageCatalog {
+    /// The blocks of every package, so that the code of each version can be downloaded.
+    pub block_hashes: BTreeSet<Hash>,
+    pub current: Option<PublishedPackage>,
+    pub next: Option<PublishedPackage>,
 }
 
 /// The packages that a study asks its sites to run.

@@ -17,6 +17,7 @@ use crate::layout::{LayoutSpec, Striping};
 use crate::magnitude::{SiteSize, SiteSizes, SubmissionSize, UsualSize};
 use crate::manifest_summary::{ChunkRun, ChunkTotals};
 use crate::model_files::ModelFiles;
+use crate::package::{PackageCatalog, PackageSignature, PublishedPackage, ReviewerKey};
 use crate::placement::ReplicaMove;
 use crate::privacy::{DeclaredNoise, NoisySum, PrivacyDeclaration, PrivacyMode, SitePrivacy};
 use crate::schedule::MaxCloseDelay;
@@ -83,14 +84,14 @@ declare_field_levels!(Manifest {
     V1: [cluster_id, site, base_version, tokens, chunks, nonce],
     V2: [encoding],
     V3: [unused_tensors, privacy],
-    V5: [training_config_hash],
+    V5: [training_config_hash, package_hash],
 });
 
 declare_field_levels!(ManifestSummary {
     V1: [cluster_id, site, base_version, tokens, chunks, nonce],
     V2: [encoding],
     V3: [unused_tensors, privacy],
-    V5: [training_config_hash, chunk_totals],
+    V5: [training_config_hash, package_hash, chunk_totals],
 });
 
 declare_field_levels!(ChunkTotals { V5: [encoded_bytes, runs] });
@@ -184,6 +185,14 @@ declare_variant_levels!(TensorRole {
 
 declare_field_levels!(ModelFiles { V2: [config, block_hashes] });
 
+declare_field_levels!(PackageCatalog { V5: [block_hashes, current, next] });
+
+declare_field_levels!(PublishedPackage { V5: [hash, block_hashes, signatures] });
+
+declare_field_levels!(PackageSignature { V5: [cluster_id, study, package_hash, max_epsilon, public_key, signature] });
+
+declare_scalars!(ReviewerKey);
+
 declare_field_levels!(NodeSpec { V1: [id, name, zone, api_address, peer_address] });
 
 declare_field_levels!(ReplicaMove { V1: [outgoing, incoming] });
@@ -218,6 +227,7 @@ declare_variant_levels!(AdminAction {
     ],
     V3: [FinishStudy],
     V5: [
+        PublishPackage { package },
         CreateStudy { name },
         DeleteStudy { name, id },
         SetStudySites { sites },
@@ -250,7 +260,7 @@ declare_field_levels!(Backup {
         open_metrics,
         earlier_first_versions
     ],
-    V5: [timeline_ids, revoked_token_hashes, study, members, named_studies],
+    V5: [timeline_ids, revoked_token_hashes, study, members, named_studies, packages],
 });
 
 declare_field_levels!(Restore {

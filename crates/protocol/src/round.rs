@@ -28,6 +28,9 @@ pub struct Contribution {
     /// As in the manifest.
     #[serde(default, skip_serializing_if = "TensorSet::is_empty")]
     pub unused_tensors: TensorSet,
+    /// As in the manifest. It differs from the round's if the training began before a new package took effect.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub package_hash: Option<Hash>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -67,6 +70,9 @@ pub struct RoundRecord {
     /// Whether each site masked the experts that `reservations` gives to others. From feature level 5 on.
     #[serde(default, skip_serializing_if = "crate::is_default")]
     pub has_masks: bool,
+    /// The package that the study asked its sites to run. From feature level 5 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub package_hash: Option<Hash>,
     /// By site, its last 8 refusals while the round was open. Empty at feature level 1.
     #[serde(default, skip_serializing_if = "crate::is_default")]
     pub refusals: BTreeMap<String, Vec<Refusal>>,

@@ -127,4 +127,7 @@ pub struct ClusterStatus {
     /// The sites that sync, but have contributed nothing for two rounds. A problem names them too.
     #[serde(default)]
     pub idle_sites: BTreeSet<String>,
+    /// The number of sites in each state that any has.
+    #[serde(default)]
+    pub site_states: std::collections::BTreeMap<crate::site_state::SiteState, usize>,
 }

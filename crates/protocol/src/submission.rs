@@ -100,6 +100,9 @@ pub struct Manifest {
     /// is not part of the id.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub training_config_hash: Option<Hash>,
+    /// The package that produced the deltas. From feature level 5 on. It is not part of the id.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub package_hash: Option<Hash>,
 }
 
 impl Manifest {
@@ -109,6 +112,7 @@ impl Manifest {
             encoding: self.encoding.filter(|_| level >= FeatureLevel::V2),
             privacy: self.privacy.filter(|_| level >= FeatureLevel::V3),
             training_config_hash: self.training_config_hash.filter(|_| level >= FeatureLevel::V5),
+            package_hash: self.package_hash.filter(|_| level >= FeatureLevel::V5),
             ..self
         }
     }
@@ -227,6 +231,8 @@ pub enum RefusalReason {
     ReservedExpert,
     /// The operator finished the study before the commit.
     StudyFinished,
+    /// The manifest declares another package than the study's, or none.
+    WrongPackage,
 }
 
 impl Receipt {
@@ -245,6 +251,7 @@ impl RefusalReason {
             }
             Self::Outlier | Self::ReservedExpert => FeatureLevel::V2,
             Self::StudyFinished => FeatureLevel::V3,
+            Self::WrongPackage => FeatureLevel::V5,
         }
     }
 }
@@ -275,6 +282,9 @@ pub struct Receipt {
     /// The timeline that issued this receipt. From feature level 5 on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub timeline: Option<crate::TimelineId>,
+    /// That of the manifest, if the submission is acknowledged or has the wrong package.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub package_hash: Option<Hash>,
 }
 
 /// The ledger refuses a `max_epsilon` that is NaN.

@@ -40,6 +40,7 @@ mod round_trips;
 mod runtime;
 mod shard;
 mod shutdown;
+mod site_states;
 mod slow_nodes;
 mod startup;
 mod status;

@@ -42,6 +42,10 @@ pub(crate) async fn encode_metrics(context: &NodeContext) -> String {
     }
     registry.register("certificate_expiry_timestamp_seconds", "Unix time at which a certificate expires", expiries);
     context.ledger.read(|ledger| register_outliers(&mut registry, ledger));
+    if probe.has_quorum {
+        // A scrape asks no other node, so a site without an agent is `ready` even if it withholds its training.
+        crate::site_states::SiteStates::collect(context, &Default::default()).register_metrics(&mut registry);
+    }
     let (evaluations, best) =
         context.ledger.read(|ledger| (ledger.get_open_evaluations().clone(), ledger.find_best_version()));
     register_evaluations(&mut registry, &evaluations);

@@ -60,6 +60,7 @@ pub(crate) struct Components {
     pub load: Load,
     pub upload_activity: UploadActivity,
     pub recent_syncs: RecentSyncs,
+    pub site_contacts: crate::site_states::SiteContacts,
     pub hold_requests: HoldRequests,
 }
 
@@ -98,6 +99,7 @@ impl Components {
             load: Default::default(),
             upload_activity: Default::default(),
             recent_syncs: Default::default(),
+            site_contacts: Default::default(),
             hold_requests: Default::default(),
             node,
             rpc,

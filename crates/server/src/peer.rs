@@ -30,6 +30,7 @@ const REMOVAL_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(crate) fn register_handlers(context: &NodeContext) {
     let rpc = &context.rpc;
+    crate::site_states::register_handlers(context);
     rpc.register_handler(HEARTBEAT, context, async |context, HeartbeatRequest::Heartbeat(view), _| {
         if context.view.record_heartbeat(view.clone()) && view.leader != Some(context.config.node_id) {
             context.load.adopt_state(view.load);

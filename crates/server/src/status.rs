@@ -73,9 +73,10 @@ pub(crate) async fn add_study_problems(context: &NodeContext, problems: &mut Vec
     let mut studies = context.list_study_contexts();
     studies.retain(|study| context.is_default_study() && !study.is_default_study());
     let (cluster_problems, no_experts) = (BTreeSet::from_iter(problems.clone()), BTreeSet::new());
-    for (study, status) in
+    for (study, mut status) in
         studies.iter().zip(join_all(studies.iter().map(|study| build_status(study, Some(&no_experts)))).await)
     {
+        crate::site_states::SiteStates::collect(study, &BTreeSet::new()).add_to_status(&mut status);
         let name = study.ledger.read(|ledger| ledger.get_study_name().to_owned());
         let own_problems = status.problems.iter().filter(|problem| !cluster_problems.contains(*problem));
         problems.extend(own_problems.map(|problem| format!("Study {name}: {problem}")));
@@ -120,6 +121,7 @@ fn summarize_ledger(context: &NodeContext, ledger: &Ledger, probes: &NodeProbes)
         advice: Vec::new(),
         site_privacy: ledger.list_latest_charges(),
         idle_sites: BTreeSet::new(),
+        site_states: BTreeMap::new(),
     }
 }
 

@@ -142,6 +142,7 @@ async fn remove_deleted_data(context: &NodeContext) {
     }
     let (disk, directory) = (context.file_system.clone(), context.config.data_directory.clone());
     let names = run_blocking(move || disk.list_directory(&directory).unwrap_or_default()).await;
+    crate::site_states::remove_deleted_contacts(context, &names).await;
     let studies = names.iter().filter_map(|name| name.strip_prefix(CHUNK_LISTS_NAME)?.strip_prefix('-')?.parse().ok());
     for study in Vec::from_iter(studies.filter(is_deleted)) {
         let (disk, path) = (context.file_system.clone(), get_chunk_lists_path(&context.config.data_directory, study));

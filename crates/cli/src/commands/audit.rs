@@ -48,7 +48,11 @@ impl AuditCommand {
         if let Some(directory) = &self.export_directory {
             client.export_round(version, Arc::new(OsFileSystem), directory).await?;
         }
-        context.print_result(&report, || format!("{}\n\n{}", self.format_shares(&report), format_verdict(&report)))?;
+        context.print_result(&report, || {
+            let packages =
+                report.packages.iter().map(|(hash, sites)| format!("Package {hash}: {} submissions\n", sites.len()));
+            format!("{}\n\n{}{}", self.format_shares(&report), String::from_iter(packages), format_verdict(&report))
+        })?;
         Ok(if report.matches { ExitStatus::Success } else { ExitStatus::Failure })
     }
 

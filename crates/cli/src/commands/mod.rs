@@ -15,6 +15,8 @@ mod metrics;
 mod model;
 mod model_inspect;
 mod node;
+mod package;
+mod package_review;
 mod records;
 mod restore;
 mod round;
@@ -22,6 +24,7 @@ mod run;
 mod settings;
 mod simulate;
 mod site;
+mod sites;
 mod status;
 mod study;
 
@@ -50,12 +53,16 @@ pub enum Command {
     Site(site::SiteCommand),
     Node(node::NodeCommand),
     Status(status::StatusCommand),
+    Sites(sites::SitesCommand),
     /// Close, pause, resume and look up rounds
     #[command(subcommand)]
     Round(round::RoundCommand),
     /// Finish the study, and start the next one on the same nodes and kits
     #[command(subcommand)]
     Study(study::StudyCommand),
+    /// Inspect, download and sign the code that a study's sites run
+    #[command(subcommand)]
+    Package(package::PackageCommand),
     /// Inspect a checkpoint; export, pin and revert published versions
     #[command(subcommand)]
     Model(model::ModelCommand),
@@ -96,6 +103,8 @@ impl Command {
             Self::Status(command) => block_on_command(context, command.run(context)),
             Self::Round(command) => block_on_command(context, command.run(context)),
             Self::Study(command) => block_on_command(context, command.run(context)),
+            Self::Package(command) => block_on_command(context, command.run(context)),
+            Self::Sites(command) => block_on_command(context, command.run(context)),
             Self::Model(command) => block_on_command(context, command.run(context)),
             Self::Metrics(command) => block_on_command(context, command.run(context)),
             Self::Experts(command) => block_on_command(context, command.run(context)),

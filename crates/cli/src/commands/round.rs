@@ -8,7 +8,7 @@ use serde_json::json;
 
 use crate::admin_options::AdminOptions;
 use crate::context::Context;
-use crate::describe::{format_bytes, format_optional, format_table, format_time};
+use crate::describe::{format_bytes, format_optional, format_short_hash, format_table, format_time};
 use crate::exit::ExitStatus;
 
 #[derive(clap::Subcommand)]
@@ -60,13 +60,15 @@ fn format_record(record: &RoundRecord) -> String {
             contribution.tokens.get_total().to_string(),
             format_bytes(contribution.encoded_bytes),
             format_time(contribution.committed_at_ms),
+            format_short_hash(contribution.package_hash),
         ]
     });
     let body = match record.reverted_to {
         Some(version) => format!("It republished the weights of version {version}."),
-        None => format_table(["SITE", "BASE", "EXPERTS", "TOKENS", "UPLOAD", "ACKNOWLEDGED"], rows),
+        None => format_table(["SITE", "BASE", "EXPERTS", "TOKENS", "UPLOAD", "ACKNOWLEDGED", "PACKAGE"], rows),
     };
     let [opened, closed, published] = [Some(record.opened_at_ms), record.closed_at_ms, record.published_at_ms]
         .map(|time_ms| format_optional(time_ms.map(format_time)));
-    format!("Round {}: opened {opened}, closed {closed}, published {published}\n\n{body}", record.round)
+    let package = record.package_hash.map_or(String::new(), |hash| format!("\nPackage {hash}"));
+    format!("Round {}: opened {opened}, closed {closed}, published {published}{package}\n\n{body}", record.round)
 }

@@ -48,6 +48,8 @@ fn format_status(status: &ClusterStatus) -> String {
     lines.extend(status.closing_round.map(|round| format!("Closed   round {round}, not yet published")));
     lines.push(format!("Model    {} experts", status.experts.len()));
     lines.extend(describe_privacy(status));
+    let site_counts = status.site_states.iter().map(|(state, count)| format!("{count} {}", state.get_name()));
+    lines.extend((!status.site_states.is_empty()).then(|| format!("Sites    {}", format_list(site_counts))));
     lines.extend(status.load.iter().flat_map(format_load));
     let supported_level = status.nodes.iter().filter_map(|node| node.feature_level).max();
     if let Some((level, supported_level)) = status.feature_level.zip(supported_level)

@@ -17,6 +17,7 @@ use crate::model_file::open_model;
 
 #[derive(clap::Subcommand)]
 pub enum StudyCommand {
+    Publish(super::package::PublishCommand),
     /// Publish the open round, refuse further submissions and end the sites' loops; `round resume` reopens the study
     #[command(after_help = "Example:\n  moefed study finish --config admin.toml")]
     Finish(AdminOptions),
@@ -61,6 +62,7 @@ impl StartCommand {
 impl StudyCommand {
     pub async fn run(self, context: &Context) -> Result<ExitStatus> {
         match self {
+            Self::Publish(command) => command.run(context).await?,
             Self::Start(command) => command.run(context).await?,
             Self::Finish(admin) => {
                 let version = admin.connect_for_change(context)?.finish_study().await?;

@@ -75,6 +75,8 @@ fn dashboard_admits_operators_only_and_follows_a_round_through_a_fault() {
     browser.wait_for_text("#site-table tbody tr", "2.5e-1 outlier");
     assert_eq!(browser.read_text("#site-table").matches("outlier").count(), 1);
     browser.wait_for_text("#site-table", "consortium");
+    browser.wait_for_text("#site-table", "ready consortium");
+    browser.wait_for_text("#site-table", "never connected");
     browser.wait_for_text("#site-table", "site-003 refused unpublished base");
     browser.click_element("#expert-2");
     browser.wait_for_text("#expert-shares", "site-004 10 50.0%");

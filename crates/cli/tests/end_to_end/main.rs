@@ -10,6 +10,7 @@ mod deployment;
 mod faults;
 mod limits;
 mod monitoring;
+mod packages;
 mod proxies;
 mod repeated_commands;
 mod restore;

@@ -46,6 +46,12 @@ pub struct AuditReport {
     pub version: Version,
     pub matches: bool,
     pub submission_ids: Vec<SubmissionId>,
+    /// The round's package.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub package_hash: Option<Hash>,
+    /// The sites whose submissions declared each package.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub packages: BTreeMap<Hash, Vec<String>>,
     /// Set if the round republished the weights of this version.
     pub reverted_to: Option<Version>,
     /// One sentence for each difference between the recomputation and what was published.
@@ -134,10 +140,18 @@ impl Admin {
                 }
             }
         }
+        let mut packages = BTreeMap::<Hash, Vec<String>>::new();
+        for contribution in &record.contributions {
+            if let Some(hash) = contribution.package_hash {
+                packages.entry(hash).or_default().push(contribution.site.clone());
+            }
+        }
         Ok(AuditReport {
             version,
             matches: mismatches.is_empty(),
             submission_ids: record.contributions.iter().map(|contribution| contribution.submission_id).collect(),
+            package_hash: record.package_hash,
+            packages,
             reverted_to: record.reverted_to,
             mismatches,
             experts: compute_shares(record),
@@ -197,6 +211,7 @@ impl RoundReader {
         for (contribution, manifest) in self.record.contributions.iter().zip(&self.manifests) {
             if (&contribution.site, contribution.base_version, &contribution.tokens, &contribution.unused_tensors)
                 != (&manifest.site, manifest.base_version, &manifest.tokens, &manifest.unused_tensors)
+                || contribution.package_hash != manifest.package_hash
             {
                 mismatches
                     .push(format!("the record and the manifest of submission {} differ", contribution.submission_id));

@@ -22,6 +22,7 @@ mod link_budget;
 mod link_rates;
 mod maintenance;
 mod metrics;
+mod package;
 mod prepare;
 mod private_release;
 mod repetition;

@@ -334,7 +334,7 @@ impl Submitter {
     }
 
     async fn build_entry(&self, draft: &Draft, summaries: &[StripeSummary], offsets: Vec<u64>) -> Result<SpoolEntry> {
-        let input = &draft.encoder.input;
+        let (input, package_hash) = (&draft.encoder.input, *self.rounds.package_hash.lock());
         let manifest = Manifest {
             cluster_id: format_study_id(
                 &self.config.cluster_id,
@@ -349,6 +349,7 @@ impl Submitter {
             encoding: Some(input.encoding),
             privacy: Some(PrivacyDeclaration { mode: self.config.privacy.get_mode(), noise: draft.noise.clone() }),
             training_config_hash: self.rounds.training_configs.find_hash(input.base_version),
+            package_hash,
             unused_tensors: self.select_unused_tensors(summaries).await?,
         };
         let submission_id = manifest.compute_id();

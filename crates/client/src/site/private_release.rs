@@ -31,6 +31,9 @@ impl Site {
             tracing::warn!("nothing is computed or charged, because the study is finished and backed up");
             return Ok(None);
         }
+        if !self.check_package()? {
+            return Ok(None);
+        }
         self.submitter.budget.plan_charge(terms, self.rounds.get_root_id(), identifiers).await
     }
 

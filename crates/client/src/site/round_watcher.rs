@@ -54,6 +54,8 @@ pub(super) struct RoundWatcher {
     /// Every part of the site holds the watcher, so the lock outlives them all.
     pub directory_lock: Mutex<Option<Box<dyn Send + Sync>>>,
     pub training_configs: TrainingConfigs,
+    /// The package that this site declares.
+    pub package_hash: Mutex<Option<moefed_protocol::Hash>>,
     layout: OnceCell<Arc<ModelLayout>>,
     /// `None` while the state directory is empty.
     position: Mutex<Option<Position>>,
@@ -93,6 +95,7 @@ impl RoundWatcher {
         });
         Ok(Self {
             directory_lock: Mutex::new(Some(directory_lock)),
+            package_hash: Mutex::default(),
             training_configs: TrainingConfigs::open(study_directory.clone())?,
             layout: OnceCell::new_with(layout.filter(|_| cluster_info.is_some())),
             // Nodes that release 0.3.1 listed have no zone, and are fetched again.

@@ -97,6 +97,7 @@ impl Submitter {
             outlier: None,
             encoding: None,
             max_epsilon: None,
+            package_hash: None,
             timeline: Some(self.rounds.get_ancestry().current.id),
         };
         self.record_receipt(submission, refusal).await

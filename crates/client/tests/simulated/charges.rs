@@ -216,3 +216,35 @@ fn new_patient_has_a_whole_budget_and_a_returning_one_what_was_left() {
         assert!((costs[0] as f64 / costs[1] as f64 - 79.0 / 84.0).abs() < 1e-6, "{costs:?}");
     });
 }
+
+#[test]
+fn new_package_wastes_no_charge() {
+    run_with_cluster(async |cluster| {
+        let publish_package = async |script: &str| {
+            let spec = "command = ['python']\ndataset = 'notes'\nsynthetic_patients = 'train.py'\nepsilon = 1";
+            let files = [("study.toml", spec), ("train.py", script)].map(|(path, text)| (path.into(), text.into()));
+            let package = moefed_package::Package::from_files(files.into()).unwrap();
+            cluster.admin.publish_package(&package, &[]).await.unwrap();
+            Some(package.get_hash())
+        };
+        let (north, first_hash) = (create_site(&cluster), publish_package("first").await);
+        let site = north.open().await;
+        let error = plan_step(&site, 0, &["ada"]).await.err().unwrap();
+        assert!(error.to_string().contains("moefed site agent"), "{error}");
+
+        site.declare_package(first_hash);
+        let charge = plan_step(&site, 0, &["ada"]).await.unwrap().unwrap();
+        site.prepare_private_step(create_input(0, [3], 1), charge, 0.1, 0.1, [].into()).await.unwrap();
+        let second_hash = publish_package("second").await;
+        let site = north.reopen(site).await;
+        site.declare_package(second_hash);
+        let receipts = site.resume_submissions().await.unwrap();
+        assert_eq!((receipts[0].status, receipts[0].package_hash), (Verdict::Accepted, first_hash));
+
+        cluster.admin.close_round().await.unwrap();
+        site.declare_package(first_hash);
+        assert!(plan_step(&site, 0, &["ada"]).await.unwrap().is_none());
+        site.declare_package(second_hash);
+        assert!(plan_step(&site, 0, &["ada"]).await.unwrap().is_some());
+    });
+}

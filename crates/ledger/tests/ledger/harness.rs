@@ -78,6 +78,7 @@ pub struct Harness {
     pub magnitude: Option<Magnitude>,
     /// What the next manifests declare.
     pub training_config_hash: Option<Hash>,
+    pub package_hash: Option<Hash>,
     /// The last request id or nonce.
     pub counter: u64,
     log: LogRecorder,
@@ -174,6 +175,7 @@ impl Harness {
             privacy: None,
             unused_tensors: Default::default(),
             training_config_hash: self.training_config_hash,
+            package_hash: self.package_hash,
         })
     }
 

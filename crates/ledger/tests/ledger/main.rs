@@ -10,6 +10,7 @@ mod harness;
 mod instructions;
 mod late_refusals;
 mod outliers;
+mod packages;
 mod participation;
 mod placement;
 mod plans;

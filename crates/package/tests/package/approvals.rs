@@ -92,6 +92,22 @@ fn hospital_overrides_every_signature() {
 }
 
 #[test]
+fn withdrawal_covers_a_name_or_all_studies() {
+    let (directory, package) = (tempfile::tempdir().unwrap(), build_package("a"));
+    let approvals = open_approvals(directory.path(), &[]);
+    let list_studies = || Vec::from_iter(approvals.list_approvals().unwrap().into_iter().map(|it| it.study));
+    for _ in 0..2 {
+        for study in ["sepsis@1", "stroke@2"] {
+            approvals.approve(study, &package, None).unwrap();
+        }
+        approvals.withdraw("sepsis", package.get_hash()).unwrap();
+        assert_eq!(list_studies(), ["stroke@2"]);
+        approvals.withdraw(moefed_package::ALL_STUDIES, package.get_hash()).unwrap();
+        assert_eq!(list_studies(), [""; 0]);
+    }
+}
+
+#[test]
 fn concurrent_commands_lose_no_event() {
     let directory = tempfile::tempdir().unwrap();
     let approvals = &open_approvals(directory.path(), &[]);

@@ -41,6 +41,7 @@ pub(super) async fn rebuild_history(
                 original: None,
                 outlier: None,
                 encoding: contribution.encoding,
+                package_hash: contribution.package_hash,
                 max_epsilon: None,
                 timeline: context.ledger.read(|ledger| {
                     ledger.get_receipt_timeline().and(ledger.get_ancestry().find_timeline(base_version))

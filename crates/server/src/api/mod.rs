@@ -19,6 +19,7 @@ mod lost_receipts;
 mod model;
 mod monitoring;
 mod omitted_settings;
+mod packages;
 mod privacy;
 mod records;
 mod restore;
@@ -73,6 +74,11 @@ fn collect_routes() -> OpenApiRouter<NodeContext> {
         .routes(routes!(early_chunks::upload_early_chunk))
         .routes(routes!(submissions::commit_submission))
         .routes(routes!(privacy::witness_charges))
+        .routes(routes!(packages::get_offer))
+        .routes(routes!(packages::download_block, packages::upload_block))
+        .routes(routes!(packages::report_state))
+        .routes(routes!(packages::list_sites))
+        .routes(routes!(packages::get_site_log))
         .routes(routes!(fit::report_fit))
         .routes(routes!(evaluations::report_metrics, evaluations::list_evaluations))
         .routes(routes!(administration::open_cluster))

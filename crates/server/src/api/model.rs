@@ -158,6 +158,7 @@ pub(super) fn build_round_info(
         settings,
         training_config: round.training_config.clone(),
         training_config_hash: Some(round.compute_config_hash()),
+        package_hash: round.package_hash,
         reserved_experts,
         excluded_experts,
         routing: if caller.is_site() { ledger.build_routing_instructions(&caller.name) } else { Default::default() },
@@ -186,6 +187,7 @@ pub(super) async fn get_round(
     caller.check_rate(&context.admission.metadata_requests)?;
     if caller.is_site() {
         context.recent_syncs.record_request(&caller.name, None);
+        context.site_contacts.table.lock().record_request(&caller.name);
     }
     query.wait_for_version(&context, &caller, None).await?;
     Ok(Json(context.ledger.read(|ledger| build_round_info(&context, ledger, &caller))?))

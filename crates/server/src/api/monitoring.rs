@@ -21,6 +21,7 @@ use super::extractors::Query;
 use crate::idle_sites::{collect_idle_sites, describe_idle_sites};
 use crate::node::NodeContext;
 use crate::response_cache::{create_json_response, encode_json};
+use crate::site_states::{SiteStates, fetch_contacts};
 use crate::{metrics, probes, status};
 
 static DESCRIPTION: LazyLock<Bytes> = LazyLock::new(|| encode_json(&super::build_openapi()));
@@ -41,7 +42,9 @@ pub(super) async fn get_status(
 ) -> HttpResult<Response> {
     let experts = query.experts.as_deref().map(parse_expert_list).transpose()?;
     let build_status = status::build_status(&context, experts.as_ref());
-    let (mut status, idle_sites) = tokio::join!(build_status, collect_idle_sites(&context));
+    let (mut status, idle_sites, ()) =
+        tokio::join!(build_status, collect_idle_sites(&context), fetch_contacts(&context));
+    SiteStates::collect(&context, &idle_sites).add_to_status(&mut status);
     status.problems.extend(describe_idle_sites(&idle_sites));
     status::add_study_problems(&context, &mut status.problems).await;
     let advice = context.recent_rounds.list_advice(&context.ledger).await;

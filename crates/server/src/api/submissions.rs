@@ -368,6 +368,7 @@ pub(super) async fn begin_submission(
         return Err(ApiError::new(ErrorCode::Forbidden, message).into());
     }
     let (id, base_version) = (manifest.compute_id(), manifest.base_version);
+    context.site_contacts.table.lock().record_request(&caller.name);
     let _queue_entry = context.load.record_request(&caller.name, id, base_version, lateness, caller.has_failed_over);
     Ok(Json(Submission::new(&context, &caller, id, base_version).begin_submission(manifest).await?))
 }

@@ -127,6 +127,7 @@ pub(super) async fn get_version(
         let source = context.ledger.read(read_source)?;
         if caller.is_site() {
             context.recent_syncs.record_request(&caller.name, Some(source.version));
+            context.site_contacts.table.lock().record_request(&caller.name);
         }
         let encoded = run_sized_compute(max_bytes, move || {
             let manifest = source.build_manifest(&layout, &groups);

@@ -70,6 +70,7 @@ impl Controller {
         ledger.spawn_task(controller.clone().run_link_checks());
         ledger.spawn_task(controller.clone().run_substitutions());
         ledger.spawn_task(controller.clone().run_membership());
+        ledger.spawn_task(crate::site_states::run_exchange(context.clone()));
         controller
     }
 

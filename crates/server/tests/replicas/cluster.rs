@@ -329,6 +329,7 @@ impl Cluster {
             privacy: self.private_sites.contains(&site).then(create_private_declaration),
             unused_tensors: Default::default(),
             training_config_hash: None,
+            package_hash: None,
         });
         let id = manifest.compute_id();
         let key = SubmissionKey { id, site: site.into(), base_version: manifest.base_version };

@@ -36,6 +36,7 @@ impl RawSubmission {
             privacy: None,
             unused_tensors: Default::default(),
             training_config_hash: None,
+            package_hash: None,
         };
         let mut submission = Self { manifest, chunks: vec![Bytes::new(); stripes.len()] };
         for (index, stripe) in stripes.into_iter().enumerate() {

@@ -82,6 +82,7 @@ pub fn record_run(policy: MergePolicy, count_additions: impl Fn(SubmissionKey, G
             let (submission_events, receipt) = record_submission(key, sync);
             events.extend(submission_events.map(|event| Event::Site(key, event)));
             contributions.push(Contribution {
+                package_hash: None,
                 submission_id: receipt.submission_id,
                 site: receipt.site,
                 base_version,
@@ -107,6 +108,7 @@ fn record_submission(key: SubmissionKey, sync: SyncRecord) -> ([SiteEvent; 5], R
     let submission_id = SubmissionId(Hash::compute(format!("{key:?}").as_bytes()));
     let base_version = sync.version;
     let receipt = Receipt {
+        package_hash: None,
         timeline: None,
         status: Verdict::Accepted,
         submission_id,

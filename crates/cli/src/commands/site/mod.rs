@@ -1,8 +1,10 @@
 //! `moefed site`: the commands of a training site.
 
+mod approve;
 mod check;
 mod enrol;
 mod exclude;
+mod failure;
 mod log;
 mod progress;
 mod record_file;
@@ -43,6 +45,13 @@ pub enum SiteCommand {
     Log(SiteConfigOption),
     Check(check::CheckCommand),
     Exclude(exclude::ExcludeCommand),
+    Review(approve::ReviewCommand),
+    Approve(approve::ApproveCommand),
+    Withdraw(approve::WithdrawCommand),
+    /// List this hospital's approvals, the signatures that it accepted and its withdrawals; needs no network
+    #[command(after_help = "Example:\n  moefed site approvals --config site.toml")]
+    Approvals(SiteConfigOption),
+    Failure(failure::FailureCommand),
 }
 
 impl SiteCommand {
@@ -55,6 +64,11 @@ impl SiteCommand {
             Self::Log(option) => log::print_log(context, &option),
             Self::Exclude(command) => command.run(context).await,
             Self::Check(command) => command.run(context).await,
+            Self::Review(command) => command.run(context).await,
+            Self::Approve(command) => command.run(context).await,
+            Self::Withdraw(command) => command.run(context),
+            Self::Approvals(option) => approve::print_approvals(context, &option),
+            Self::Failure(command) => command.run(context),
         }
     }
 }

@@ -115,6 +115,9 @@ fn describe_receipt(receipt: &Receipt) -> String {
         (Verdict::Refused, Some(RefusalReason::StudyFinished)) => {
             "Refused (study_finished): the operator has finished the study.".into()
         }
+        (Verdict::Refused, Some(RefusalReason::WrongPackage)) => {
+            "Refused (wrong_package): the study accepts only its package, which `moefed site agent` runs.".into()
+        }
         (Verdict::Refused, None) => "Refused.".into(),
     };
     format!("{verdict}\nSubmission id: {}", receipt.submission_id)

@@ -1,7 +1,7 @@
 // Requests to the node that served the page. The token lives in this tab's session storage only.
 
 export const TOKEN_KEY = "moefed-token";
-const FEATURE_LEVEL = 3;
+const FEATURE_LEVEL = 5;
 const REQUEST_TIMEOUT_MS = 10000;
 /** A value is stale once its replacement is this late. A status takes 1.2 s while another node hangs. */
 const STALE_DELAY_MS = 2500;

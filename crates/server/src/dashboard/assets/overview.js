@@ -22,7 +22,9 @@ function listLoadFigures(load) {
 export const hasResultToPublish = (status, openRound) =>
   status.acknowledged_count > 0 ||
   openRound?.sites.some(
-    (site) => site.expert_count || site.refusal_reasons.some((it) => ["outlier", "reserved_expert"].includes(it)),
+    (site) =>
+      site.expert_count ||
+      site.refusal_reasons.some((it) => ["outlier", "reserved_expert", "wrong_package"].includes(it)),
   );
 
 function describeStoppedClock(status, openRound, remainingMs) {

@@ -72,6 +72,13 @@ function renderSiteTable(state, sites) {
         createWrappedText([...new Set(site.refusal_reasons)].map(formatRefusalReason).join(", ") || ABSENT),
     },
     {
+      title: "Now",
+      getCell: ({ name }) => {
+        const siteState = state.failures.siteStates ? undefined : state.siteStates?.get(name);
+        return siteState ? createBadge(`now-${siteState}`, siteState.replace("_", " ")) : ABSENT;
+      },
+    },
+    {
       title: "Privacy",
       isSecondary: true,
       getCell: (site) => createWrappedText(formatPrivacy(privacyBySite.get(site.name))),

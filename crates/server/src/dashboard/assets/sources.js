@@ -8,6 +8,8 @@ export const PAGE_LENGTH = 20;
 /** A site is reported once it has missed this many rounds in a row. */
 export const MISSED_ROUND_COUNT = 3;
 const POLL_INTERVAL_MS = 1500;
+/** The list has about 150 bytes for each site. */
+const SITE_STATE_INTERVAL_MS = 10000;
 /** Sites may still report the metrics of this many versions before the latest. */
 export const MAX_REPORT_AGE = 3;
 const MAX_PLOTTED_VERSION_COUNT = 1000;
@@ -118,6 +120,9 @@ function fetchStatus() {
   return fetchJson(`status?experts=${statusExpert ?? ""}`);
 }
 
+/** Returns each active site's current state, by name. */
+const fetchSiteStates = async () => new Map((await fetchJson("sites")).sites.map((site) => [site.name, site.state]));
+
 /** The open round of a finished study never begins, so its last round is shown instead. */
 export const getCurrentRound = (status) => status?.final_version || status?.open_round;
 
@@ -136,6 +141,7 @@ export const sources = {
   shares: createSource((round, expert) => (round && expert !== null ? fetchRound(round, `/experts/${expert}`) : null)),
   records: createSource(fetchRecords),
   verdicts: createSource(fetchVerdicts),
+  siteStates: new Source(SITE_STATE_INTERVAL_MS, fetchSiteStates),
   latestEvaluations: createSource(() => fetchEvaluations(sources.latestEvaluations, null), getPageBytes),
   pageEvaluations: createSource((before) => before && fetchEvaluations(sources.pageEvaluations, before), getPageBytes),
 };

@@ -20,6 +20,7 @@ const REFUSAL_REASONS = {
   ],
   study_finished: ["study finished", "The operator had finished the study."],
   reserved_expert: ["reserved expert", "It had an expert that is reserved for other sites."],
+  wrong_package: ["wrong package", "It was not produced by the study's package. The site must run moefed site agent."],
 };
 
 export const formatRefusalReason = (reason) => REFUSAL_REASONS[reason]?.[0] ?? reason;
