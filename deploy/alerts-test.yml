@@ -277,3 +277,19 @@ tests:
           - exp_labels: {job: moefed, state: failed, severity: warning}
             exp_annotations:
               summary: Sites have failed, await an approval, withhold their training or are silent.
+
+  # The default study publishes throughout, which must not hide the other study's state.
+  - interval: 15s
+    input_series:
+      - {series: 'moefed_acknowledged_submissions{job="moefed", instance="a"}', values: 3x80}
+      - {series: 'moefed_version{job="moefed", instance="a"}', values: 0+1x80}
+      - {series: 'moefed_acknowledged_submissions{job="moefed", instance="a", study="sepsis"}', values: 0x80}
+      - {series: 'moefed_version{job="moefed", instance="a", study="sepsis"}', values: 4x80}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: MoefedNoSubmissions, exp_alerts: []}
+      - eval_time: 20m
+        alertname: MoefedNoSubmissions
+        exp_alerts:
+          - exp_labels: {job: moefed, study: sepsis, severity: warning}
+            exp_annotations:
+              summary: No site has submitted and no version has been published for a long time.

@@ -1,4 +1,4 @@
-# Example alert rules. docs/runbooks.md has a section for each.
+# Example alert rules. docs/runbooks.md has a section for each. An alert of a named study has the label `study`.
 groups:
   - name: moefed
     rules:
@@ -12,7 +12,7 @@ groups:
       - alert: MoefedStripesWithoutMajority
         # A node that is cut off from the quorum counts the others as down, so its value is ignored.
         expr: >-
-          max by (job) (moefed_stripes_without_majority
+          max by (job, study) (moefed_stripes_without_majority
             unless on (job, instance) (moefed_ledger_has_quorum == 0 and on (job) moefed_ledger_has_quorum == 1)) > 0
         for: 1m
         labels: {severity: critical}
@@ -20,13 +20,13 @@ groups:
           summary: Some stripes have most of their replicas down or unable to write, so submissions that need them wait.
 
       - alert: MoefedRoundLate
-        expr: max by (job) (moefed_round_unpublished_seconds) > 60
+        expr: max by (job, study) (moefed_round_unpublished_seconds) > 60
         labels: {severity: critical}
         annotations:
           summary: A closed round has been unpublished for over a minute.
 
       - alert: MoefedChunksLost
-        expr: max by (job) (moefed_lost_chunks) > 0
+        expr: max by (job, study) (moefed_lost_chunks) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -93,8 +93,9 @@ groups:
 
       - alert: MoefedNoSubmissions
         expr: >
-          max by (job) (moefed_acknowledged_submissions) == 0 and max by (job) (changes(moefed_version[1h])) == 0
-          unless min by (job) (min_over_time(moefed_submissions_expected[15m])) == 0
+          max by (job, study) (moefed_acknowledged_submissions) == 0
+          and max by (job, study) (changes(moefed_version[1h])) == 0
+          unless min by (job, study) (min_over_time(moefed_submissions_expected[15m])) == 0
         for: 15m
         labels: {severity: warning}
         annotations:
@@ -103,20 +104,20 @@ groups:
       - alert: MoefedOverloaded
         expr: >
           sum by (job, instance) (rate(moefed_http_responses_total{status="429"}[5m])) > 1
-          or max by (job) (moefed_additional_nodes) > 0
+          or max by (job, study) (moefed_additional_nodes) > 0
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: The cluster has been limiting or refusing uploads for 10 minutes.
 
       - alert: MoefedOutlierRefused
-        expr: max by (job, site) (moefed_outlier_refused) > 0
+        expr: max by (job, study, site) (moefed_outlier_refused) > 0
         labels: {severity: warning}
         annotations:
           summary: A site's submission was refused, because its counts or deltas are far larger than the other sites'.
 
       - alert: MoefedOutlierMerged
-        expr: max by (job, site) (moefed_outlier_merged) > 0
+        expr: max by (job, study, site) (moefed_outlier_merged) > 0
         labels: {severity: warning}
         annotations:
           summary: A published version contains a submission that is far larger than the other sites'.

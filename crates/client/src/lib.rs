@@ -21,7 +21,7 @@ mod weights;
 
 pub use admin::{
     Admin, AuditReport, BackupDamage, BackupDirectory, BackupOutcome, ClusterSpec, ExpertShares, KnownAccounts,
-    Predecessor, SiteShare, list_assigned_tokens,
+    Predecessor, SiteShare, StudySpec, list_assigned_tokens,
 };
 pub use enrolment::register_token;
 pub use error::{ClientError, Result};

@@ -20,7 +20,7 @@ use crate::layout::LayoutSpec;
 use crate::magnitude::SiteSizes;
 use crate::privacy::SitePrivacy;
 use crate::study::StudyMembers;
-use crate::{ApiError, ErrorCode, Hash, ModelLayout, NodeSpec, Outlier, Settings, TimelineId, Version};
+use crate::{Ancestry, ApiError, ErrorCode, Hash, ModelLayout, NodeSpec, Outlier, Settings, TimelineId, Version};
 
 /// Replaces, in a backup and in a cluster restored from it, the value of a record that no node had.
 pub const LOST_RECORD: &[u8] = b"lost";
@@ -114,6 +114,10 @@ pub struct Backup {
 }
 
 impl Backup {
+    pub fn get_ancestry(&self) -> Ancestry {
+        Ancestry::new(self.first_version, &self.restores, &self.timeline_ids)
+    }
+
     /// Removes the weights of `version`, and every reference to them.
     pub fn remove_version(&mut self, version: Version) {
         self.stripe_hashes.remove(&version);

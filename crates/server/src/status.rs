@@ -11,7 +11,7 @@ use moefed_protocol::{ExpertIndex, Group, NodeId};
 use crate::idle_sites::describe_empty_round;
 use crate::node::NodeContext;
 use crate::probes::{BUILD_STATUS, NodeProbes, PROBE_TIMEOUT, Probe, StatusRequest};
-use crate::problems::list_problems;
+use crate::problems::{format_list, list_problems};
 
 /// If this node's ledger may be out of date and another node's is not, that node builds the status. It lists the stripes
 /// of `experts`, or of all.
@@ -68,18 +68,25 @@ async fn assemble_status(
     .await
 }
 
-/// Adds the problems of the named studies to the default study's, apart from those that it has already.
+/// Adds the problems of the named studies to the default study's. One that several studies have is listed once.
 pub(crate) async fn add_study_problems(context: &NodeContext, problems: &mut Vec<String>) {
-    let mut studies = context.list_study_contexts();
+    let (mut studies, no_experts) = (context.list_study_contexts(), BTreeSet::new());
     studies.retain(|study| context.is_default_study() && !study.is_default_study());
-    let (cluster_problems, no_experts) = (BTreeSet::from_iter(problems.clone()), BTreeSet::new());
-    for (study, mut status) in
-        studies.iter().zip(join_all(studies.iter().map(|study| build_status(study, Some(&no_experts)))).await)
-    {
+    let statuses = join_all(studies.iter().map(|study| build_status(study, Some(&no_experts)))).await;
+    let (own_count, mut names) = (problems.len(), BTreeMap::<String, Vec<String>>::new());
+    for (study, mut status) in studies.iter().zip(statuses) {
         crate::site_states::SiteStates::collect(study, &BTreeSet::new()).add_to_status(&mut status);
-        let name = study.ledger.read(|ledger| ledger.get_study_name().to_owned());
-        let own_problems = status.problems.iter().filter(|problem| !cluster_problems.contains(*problem));
-        problems.extend(own_problems.map(|problem| format!("Study {name}: {problem}")));
+        for problem in status.problems {
+            problems.extend((!problems.contains(&problem)).then(|| problem.clone()));
+            names.entry(problem).or_default().push(study.ledger.read(|ledger| ledger.get_study_name().to_owned()));
+        }
+    }
+    for (index, problem) in problems.iter_mut().enumerate() {
+        match names.remove(problem).map(format_list) {
+            Some(names) if index < own_count => *problem += &format!(" Also in: {names}."),
+            Some(names) => *problem = format!("In study {names}: {problem}"),
+            None => {}
+        }
     }
 }
 

@@ -7,13 +7,14 @@ use std::time::Duration;
 
 use axum::Router;
 use moefed_client::{
-    Admin, BackupDirectory, ClientOptions, ClusterSpec, KnownAccounts, Predecessor, Site, StripeSource,
+    Admin, BackupDirectory, ClientOptions, ClusterSpec, KnownAccounts, Predecessor, Site, StripeSource, StudySpec,
     list_model_stripes,
 };
 use moefed_platform::simulation::{Simulation, run_simulation};
 use moefed_protocol::admin::AdminAction;
 use moefed_protocol::config::*;
 use moefed_protocol::status::ClusterStatus;
+use moefed_protocol::study::{DEFAULT_STUDY_NAME, StudyMembers};
 use moefed_protocol::*;
 use moefed_server::{Node, NodeTuning};
 use tokio::time::timeout;
@@ -24,7 +25,8 @@ use crate::link::TestLink;
 use crate::requests::{TestNode, serve_node};
 use crate::site::TestSite;
 use crate::status::{wait_for_status, wait_until_ready};
-use crate::workload::{SITE_COUNT, create_input, create_layout, create_source};
+use crate::study::TestStudy;
+use crate::workload::{SITE_COUNT, create_layout, create_source};
 
 /// The number of nodes that a test can add.
 const SPARE_HOST_COUNT: usize = 16;
@@ -151,6 +153,11 @@ impl TestCluster {
         restore.version = version.unwrap_or_default();
         let version = self.admin.begin_restore(&restore, &damage).await?;
         self.admin.complete_restore(backup, &damage).await?;
+        self.admin
+            .restore_named_studies(backup, version)
+            .await
+            .into_values()
+            .try_for_each(|result| result.map(drop))?;
         self.admin.execute(AdminAction::ConfirmRestore).await.map(|_| version)
     }
 
@@ -216,12 +223,42 @@ impl TestCluster {
         )
     }
 
-    /// Opens the real client on a new disk.
+    pub fn select_study(&self, name: &str) -> TestStudy<'_> {
+        TestStudy { cluster: self, admin: self.admin.select_study(name).unwrap() }
+    }
+
+    /// Adds a study with the layout, the settings and the weights that the cluster began with.
+    pub async fn create_study(&self, name: &str, members: StudyMembers) -> TestStudy<'_> {
+        let (layout, settings) = ((*self.layout).clone(), self.options.settings.clone());
+        let spec = StudySpec { name: name.into(), members, layout, settings };
+        TestStudy { cluster: self, admin: self.admin.create_study(spec, create_source(0)).await.unwrap() }
+    }
+
+    /// This and the methods that call `select_study` are those of the default study.
     pub async fn open_site(&self, index: usize) -> Site {
-        let name = format!("site-{index}");
-        let config = build_site_config(&name, build_connection_config(self.options.node_count as usize));
-        let transport = self.network.create_transport(&name);
-        Site::open(config, ClientOptions::default(), self.simulation.create_disk(), transport).await.unwrap()
+        self.select_study(DEFAULT_STUDY_NAME).open_site(index).await
+    }
+
+    pub async fn submit_accepted(&self, site_index: usize) -> Receipt {
+        self.select_study(DEFAULT_STUDY_NAME).submit_accepted(site_index).await
+    }
+
+    pub async fn verify_version(&self, version: Version, receipts: &[Receipt]) {
+        self.select_study(DEFAULT_STUDY_NAME).verify_version(version, receipts).await;
+    }
+
+    pub async fn close_and_verify_round(&self, receipts: &[Receipt]) {
+        self.select_study(DEFAULT_STUDY_NAME).close_and_verify_round(receipts).await;
+    }
+
+    pub async fn run_round(&self) -> [Receipt; 2] {
+        self.select_study(DEFAULT_STUDY_NAME).run_round().await
+    }
+
+    /// Crashes the node and empties its disk.
+    pub fn wipe_node(&self, index: usize) {
+        self.crash_node(index);
+        self.disks[index].wipe();
     }
 
     /// Unlike that of [`Self::open_site`], this site can be opened again, and its link can be shaped or fail.
@@ -233,36 +270,6 @@ impl TestCluster {
             link: TestLink::new(self.network.create_transport(name)),
             process: self.simulation.start_process(name),
         }
-    }
-
-    pub async fn submit_accepted(&self, site_index: usize) -> Receipt {
-        let version = self.admin.get_round().await.unwrap().version;
-        let input = create_input(version, version.0 % 1000 * 100 + site_index as u64);
-        let receipt = self.open_site(site_index).await.submit(input).await.unwrap();
-        assert_eq!(receipt.status, Verdict::Accepted);
-        receipt
-    }
-
-    /// Checks by recomputation that `version` is the merge of exactly the submissions of `receipts`.
-    pub async fn verify_version(&self, version: Version, receipts: &[Receipt]) {
-        let report = self.admin.audit(version).await.unwrap();
-        assert!(report.matches, "the audit of version {version} failed: {:?}", report.mismatches);
-        assert!(receipts.iter().all(|receipt| receipt.round == Some(version)), "not in round {version}: {receipts:?}");
-        let expected_ids: BTreeSet<_> = receipts.iter().map(|receipt| receipt.submission_id).collect();
-        let mut audited_ids = report.submission_ids;
-        audited_ids.sort();
-        assert_eq!(audited_ids, Vec::from_iter(expected_ids));
-    }
-
-    pub async fn close_and_verify_round(&self, receipts: &[Receipt]) {
-        self.verify_version(self.admin.close_round().await.unwrap(), receipts).await;
-    }
-
-    /// Publishes and verifies a round with sites 0 and 1.
-    pub async fn run_round(&self) -> [Receipt; 2] {
-        let receipts = [self.submit_accepted(0).await, self.submit_accepted(1).await];
-        self.close_and_verify_round(&receipts).await;
-        receipts
     }
 
     /// Checks that `site` reads the published weights of `version`.

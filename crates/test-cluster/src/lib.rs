@@ -12,6 +12,7 @@ mod logging;
 mod requests;
 mod site;
 mod status;
+mod study;
 mod workload;
 
 pub use cluster::{ClusterOptions, TestCluster, get_test_seed, read_predecessor, run_with_cluster};
@@ -22,4 +23,5 @@ pub use logging::{install_log_subscriber, write_log_prefix};
 pub use requests::{Reply, TestNode, build_request, serve_node};
 pub use site::{TestSite, list_site_receipts};
 pub use status::wait_until_ready;
+pub use study::TestStudy;
 pub use workload::*;

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use moefed_client::{Admin, BackupDirectory, BackupOutcome};
 use moefed_platform::OsFileSystem;
+use moefed_protocol::study::DEFAULT_STUDY_NAME;
 use serde_json::json;
 
 use super::confirm::ConfirmCommand;
@@ -19,7 +20,8 @@ use crate::exit::ExitStatus;
 
 #[derive(clap::Subcommand)]
 pub enum BackupCommand {
-    /// Save the latest and the pinned versions, the accounts, and all receipts and records, while rounds run
+    /// Save the latest and the pinned versions, the accounts, and all receipts and records, while rounds run;
+    /// without --study, of every study
     #[command(after_help = "Example:\n  moefed backup create backups/2027-01-06 --config admin.toml")]
     Create {
         #[command(flatten)]
@@ -61,7 +63,7 @@ impl BackupCommand {
                 let previous = match previous {
                     Some(path) => Some(BackupDirectory::open(&path, file_system.clone()).await?),
                     None if full => None,
-                    None => find_previous_backup(&directory, client.get_cluster_id()).await,
+                    None => find_previous_backup(&directory, &client).await,
                 };
                 let previous = previous.map(|backup| if hard_links { backup.with_shared_files() } else { backup });
                 let BackupOutcome { backup, added_bytes } =
@@ -69,8 +71,12 @@ impl BackupCommand {
                 print_contents(context, &backup, Some(added_bytes))?;
             }
             Self::Repair { admin, directory } => {
-                let backup = BackupDirectory::open(&directory, file_system).await?;
-                return repair_records(context, &admin.connect(context)?, &backup).await;
+                let (client, mut backup) =
+                    (admin.connect(context)?, BackupDirectory::open(&directory, file_system).await?);
+                if backup.get_ledger().named_studies.contains(client.get_study_name()) {
+                    backup = backup.open_study(client.get_study_name()).await?;
+                }
+                return repair_records(context, &client, &backup).await;
             }
             Self::Verify { directory } => {
                 let backup = BackupDirectory::open(&directory, file_system).await?;
@@ -84,9 +90,9 @@ impl BackupCommand {
     }
 }
 
-/// Returns the newest backup of the cluster beside `directory`. Another user's is skipped, because records are appended
+/// Returns the newest backup of the client's study beside `directory`. Another user's is skipped, because records are appended
 /// to its archive.
-async fn find_previous_backup(directory: &Path, cluster_id: &str) -> Option<BackupDirectory> {
+async fn find_previous_backup(directory: &Path, client: &Admin) -> Option<BackupDirectory> {
     let siblings = std::fs::read_dir(std::path::absolute(directory).ok()?.parent()?).ok()?;
     let candidates = siblings.flatten().filter_map(|entry| {
         entry.metadata().ok().filter(|metadata| metadata.uid() == rustix::process::geteuid().as_raw())?;
@@ -94,7 +100,8 @@ async fn find_previous_backup(directory: &Path, cluster_id: &str) -> Option<Back
     });
     for (_, path) in BTreeSet::from_iter(candidates).into_iter().rev() {
         if let Ok(backup) = BackupDirectory::open(&path, Arc::new(OsFileSystem)).await
-            && backup.get_ledger().cluster_id == cluster_id
+            && backup.get_ledger().cluster_id == client.get_cluster_id()
+            && backup.get_ledger().study.as_deref().unwrap_or(DEFAULT_STUDY_NAME) == client.get_study_name()
         {
             return Some(backup);
         }
@@ -128,6 +135,8 @@ fn print_contents(context: &Context, backup: &BackupDirectory, added_bytes: Opti
     pinned_versions.extend(ledger.best_version.as_ref().map(|best| best.version));
     let contents = json!({
         "cluster_id": ledger.cluster_id,
+        "study": ledger.study.as_deref().unwrap_or(DEFAULT_STUDY_NAME),
+        "named_studies": ledger.named_studies,
         "created_at_ms": ledger.created_at_ms,
         "version": ledger.version,
         "pinned_versions": pinned_versions,
@@ -145,8 +154,13 @@ fn print_contents(context: &Context, backup: &BackupDirectory, added_bytes: Opti
         eprintln!("warning: the backup lacks versions that were damaged on every replica: {versions}");
     }
     context.print_result(&contents, || {
+        let studies = match &ledger.study {
+            Some(name) => format!(" It has only study {name}."),
+            None if ledger.named_studies.is_empty() => String::new(),
+            None => format!(" It also has these studies: {}.", format_list(&ledger.named_studies)),
+        };
         format!(
-            "{} version {} of cluster {}, with {} pinned versions, {} accounts and {} records.",
+            "{} version {} of cluster {}, with {} pinned versions, {} accounts and {} records.{studies}",
             if added_bytes.is_some() { "Saved" } else { "Verified" },
             ledger.version,
             ledger.cluster_id,

@@ -1,18 +1,20 @@
-//! `moefed backup restore`.
+//! `moefed backup restore` and `moefed study restore`.
 
-use std::collections::BTreeSet;
-use std::path::PathBuf;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::Result;
-use moefed_client::BackupDirectory;
+use anyhow::{Result, bail};
+use moefed_client::{Admin, BackupDamage, BackupDirectory, Predecessor};
 use moefed_platform::OsFileSystem;
 use moefed_protocol::Version;
 use moefed_protocol::backup::{Backup, Restore};
+use moefed_protocol::study::DEFAULT_STUDY_NAME;
 use moefed_provision::Deployment;
 use serde::Serialize;
 
 use super::confirm::Review;
+use super::study::MemberOptions;
 use crate::admin_options::AdminOptions;
 use crate::context::Context;
 use crate::describe::format_list;
@@ -25,6 +27,30 @@ pub struct RestoreCommand {
     #[command(flatten)]
     admin: AdminOptions,
     directory: PathBuf,
+    #[command(flatten)]
+    options: RestoreOptions,
+}
+
+/// Add the study of a backup to the running cluster, whose nodes and accounts stay as they are
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  moefed study restore backups/sepsis
+  moefed study restore backups/2027-01-06/studies/sepsis --name sepsis-january")]
+pub struct StudyRestoreCommand {
+    #[command(flatten)]
+    admin: AdminOptions,
+    directory: PathBuf,
+    /// A name that no study has [default: the one in the backup]
+    #[arg(long)]
+    name: Option<String>,
+    #[command(flatten)]
+    members: MemberOptions,
+    #[command(flatten)]
+    options: RestoreOptions,
+}
+
+#[derive(clap::Args)]
+struct RestoreOptions {
     /// The version that publishes the backup's weights; it must exceed every version that a site has seen
     /// [default: the nodes' Unix time in milliseconds, or 10,000,000 above the highest known version if that is later]
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
@@ -53,42 +79,107 @@ struct RestoreReport {
     /// The versions that were damaged on every replica when the backup was taken.
     lost_versions: BTreeSet<Version>,
     is_caller_token_replaced: bool,
+    /// The version of each named study that was restored with the cluster.
+    studies: BTreeMap<String, Version>,
     /// `None` if an earlier run has been confirmed.
     #[serde(flatten)]
     review: Option<Review>,
 }
 
+/// Fails for the backup of one named study, which has no accounts.
+pub async fn open_cluster_backup(path: &Path) -> Result<BackupDirectory> {
+    let backup = BackupDirectory::open(path, Arc::new(OsFileSystem)).await?;
+    let Some(name) = &backup.get_ledger().study else { return Ok(backup) };
+    let message = format!("{path:?} has only study {name}: `moefed study restore` adds it to a running cluster");
+    Err(create_error(ExitStatus::BadInput, message))
+}
+
 impl RestoreCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         let client = self.admin.connect(context)?;
-        let backup = BackupDirectory::open(&self.directory, Arc::new(OsFileSystem)).await?;
+        let backup = open_cluster_backup(&self.directory).await?;
+        if client.get_study_name() != DEFAULT_STUDY_NAME {
+            let message = "`backup restore` restores the whole cluster: omit --study, or use `moefed study restore`";
+            return Err(create_error(ExitStatus::BadInput, message));
+        }
         let mut deployment = Deployment::open_beside(&self.admin.config)?.lock()?;
         let bootstrap = deployment.prepare_bootstrap(&client, &self.admin.config, Some(&backup)).await?;
         let client = &bootstrap.client;
         let (mut restore, damage) =
             client.plan_restore(&backup, deployment.list_nodes(), &bootstrap.predecessor).await?;
-        self.apply_options(&mut restore, backup.get_ledger())?;
+        self.options.apply_options(&mut restore, backup.get_ledger())?;
         let version = client.begin_restore(&restore, &damage).await?;
         deployment.complete_bootstrap(&bootstrap, version)?;
-        check_resumed_option("--version", self.version.map(Version), version)?;
+        check_resumed_option("--version", self.options.version.map(Version), version)?;
         client.complete_restore(&backup, &damage).await?;
 
-        let weights_version = client.get_round_record(version).await?.reverted_to.unwrap_or(restore.backup.version);
-        let expected_weights = self.weights_version.or(self.ignore_revert.then_some(restore.backup.version));
+        let mut report = self.options.build_report(client, &backup, damage, version).await?;
+        let mut failures = Vec::new();
+        for (name, result) in client.restore_named_studies(&backup, version).await {
+            match result {
+                Ok((version, damage)) => {
+                    damage.causes.iter().for_each(|cause| tracing::warn!("study {name} lacks damaged parts: {cause}"));
+                    report.studies.insert(name, version);
+                }
+                Err(error) => failures.push(format!("study {name}: {error}")),
+            }
+        }
+        if !failures.is_empty() {
+            bail!(
+                "the cluster is restored without {}. Repeat this command, or run `moefed study restore` on its directory \
+                 under {:?}, and then `moefed backup confirm`",
+                failures.join("; "),
+                self.directory.join("studies")
+            );
+        }
+        report.is_caller_token_replaced = bootstrap.is_caller_token_replaced();
+        report.review = Review::collect(client, &deployment).await?;
+        context.print_result(&report, || describe_report(&report))
+    }
+}
+
+impl StudyRestoreCommand {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let client = self.admin.connect_for_change(context)?;
+        let backup = BackupDirectory::open(&self.directory, Arc::new(OsFileSystem)).await?;
+        let name = self.name.as_ref().or(backup.get_ledger().study.as_ref()).ok_or_else(|| {
+            create_error(ExitStatus::BadInput, "the backup is of the default study: pass --name with a new name")
+        })?;
+        let (mut restore, damage) = client.plan_restore(&backup, Vec::new(), &Predecessor::default()).await?;
+        restore.backup.members = self.members.apply_to(restore.backup.members)?;
+        self.options.apply_options(&mut restore, backup.get_ledger())?;
+        let version = client.restore_study(name, &backup, &restore, &damage).await?;
+        check_resumed_option("--version", self.options.version.map(Version), version)?;
+        let report = self.options.build_report(&client.select_study(name)?, &backup, damage, version).await?;
+        context.print_result(&report, || format!("Study {name} is restored. {}", describe_report(&report)))
+    }
+}
+
+impl RestoreOptions {
+    async fn build_report(
+        &self,
+        client: &Admin,
+        backup: &BackupDirectory,
+        damage: BackupDamage,
+        version: Version,
+    ) -> Result<RestoreReport> {
+        let backup_version = backup.get_ledger().version;
+        let weights_version = client.get_round_record(version).await?.reverted_to.unwrap_or(backup_version);
+        let expected_weights = self.weights_version.or(self.ignore_revert.then_some(backup_version));
         check_resumed_option("the weights of version", expected_weights, weights_version)?;
-        let report = RestoreReport {
+        Ok(RestoreReport {
             version,
-            backup_version: restore.backup.version,
+            backup_version,
             weights_version,
             damage: damage.causes,
             damaged_records: damage.record_keys,
             lost_records: backup.list_lost_records().into_iter().map(String::from).collect(),
             damaged_versions: damage.versions,
             lost_versions: backup.get_lost_versions().clone(),
-            is_caller_token_replaced: bootstrap.is_caller_token_replaced(),
-            review: Review::collect(client, &deployment).await?,
-        };
-        context.print_result(&report, || describe_report(&report))
+            is_caller_token_replaced: false,
+            studies: BTreeMap::new(),
+            review: None,
+        })
     }
 
     fn apply_options(&self, restore: &mut Restore, backup: &Backup) -> Result<()> {
@@ -128,6 +219,9 @@ fn describe_report(report: &RestoreReport) -> String {
         "The weights of version {} are published as version {}. Rounds after version {} are discarded.",
         report.weights_version, report.version, report.backup_version
     )];
+    if !report.studies.is_empty() {
+        lines.push(format!("Also restored, each as of its own backup: {}.", format_list(report.studies.keys())));
+    }
     if !report.damage.is_empty() {
         lines.push(format!(
             "The backup is damaged: {}. Versions left out: {}. Records lost: {}, among them {}. To get them, empty the \

@@ -6,6 +6,7 @@ mod bootstrap;
 mod known_accounts;
 mod model;
 mod model_files;
+mod named_studies;
 mod packages;
 mod restore;
 mod round_export;
@@ -33,6 +34,7 @@ pub use self::audit::{AuditReport, ExpertShares, SiteShare};
 pub use self::backup::{BackupDamage, BackupDirectory, BackupOutcome};
 pub use self::known_accounts::{KnownAccounts, list_assigned_tokens};
 pub use self::model::ClusterSpec;
+pub use self::named_studies::StudySpec;
 pub use self::study::Predecessor;
 use crate::connection::{Connection, Request, create_transport, parse_json};
 use crate::evaluations::fetch_evaluations;
@@ -41,6 +43,8 @@ use crate::{ClientError, ClientOptions, Result};
 
 #[derive(Clone)]
 pub struct Admin {
+    config: Arc<AdminConfig>,
+    transport: Arc<dyn Transport>,
     operator: Option<Arc<Connection>>,
     auditor: Option<Arc<Connection>>,
     /// Either of the two, for the endpoints that both roles may use.
@@ -84,7 +88,8 @@ impl Admin {
         let operator = config.operator_token.as_ref().map(connect).transpose()?;
         let auditor = config.auditor_token.as_ref().map(connect).transpose()?;
         let reader = require_token(operator.as_ref().or(auditor.as_ref()), "operator_token or auditor_token")?.clone();
-        Ok(Self { operator, auditor, reader, layout: Arc::default(), bootstrap_candidates: Vec::new() })
+        let (config, layout) = (Arc::new(config), Arc::default());
+        Ok(Self { config, transport, operator, auditor, reader, layout, bootstrap_candidates: Vec::new() })
     }
 
     fn get_operator(&self) -> Result<&Arc<Connection>> {
@@ -94,7 +99,8 @@ impl Admin {
     /// Returns this client without its `operator_token`, if it has both tokens.
     pub fn restrict_to_auditor(&self) -> Option<Self> {
         let reader = self.operator.as_ref().and(self.auditor.clone())?;
-        Some(Self { operator: None, reader, ..self.clone() })
+        let config = AdminConfig { operator_token: None, ..AdminConfig::clone(&self.config) }.into();
+        Some(Self { config, operator: None, reader, ..self.clone() })
     }
 
     /// Returns whether a node with a ledger has responded to this client.

@@ -33,6 +33,14 @@ fn hash_imported_stripe(model: &dyn StripeSource, layout: &ModelLayout, stripe: 
     Ok(compute_weights_hash(&weights))
 }
 
+pub(super) async fn hash_model(layout: &Arc<ModelLayout>, model: &Arc<dyn StripeSource>) -> Result<Vec<Hash>> {
+    let hash_stripe = |stripe| {
+        let (layout, model) = (layout.clone(), model.clone());
+        run_compute(move || hash_imported_stripe(&*model, &layout, stripe))
+    };
+    map_stripes(layout, layout.iterate_stripes().collect(), hash_stripe).await
+}
+
 impl Admin {
     /// Creates the cluster on nodes that are waiting for one, imports `model` as version 0 and opens the first round.
     /// The operator token must be the nodes' bootstrap token. After an interruption, the same call completes it.
@@ -48,14 +56,10 @@ impl Admin {
     ) -> Result<()> {
         let connection = self.get_operator()?;
         let layout = Arc::new(spec.layout.clone());
-        let hash_stripe = |stripe| {
-            let (layout, model) = (layout.clone(), model.clone());
-            run_compute(move || hash_imported_stripe(&*model, &layout, stripe))
-        };
         let genesis = Genesis {
             cluster_id: connection.cluster_id.clone(),
             layout: spec.layout,
-            stripe_hashes: map_stripes(&layout, layout.iterate_stripes().collect(), hash_stripe).await?,
+            stripe_hashes: hash_model(&layout, &model).await?,
             nodes: spec.nodes,
             accounts: spec.accounts,
             settings: spec.settings,
@@ -63,8 +67,18 @@ impl Admin {
             timeline: None,
         };
         self.send_creation_request(&Request::post_json("/v1/cluster".into(), &genesis)).await?;
+        self.complete_import(&layout, &genesis.stripe_hashes, model).await
+    }
+
+    /// Uploads the files and weights of a new study's model, and opens the first round.
+    pub(super) async fn complete_import(
+        &self,
+        layout: &Arc<ModelLayout>,
+        hashes: &[Hash],
+        model: Arc<dyn StripeSource>,
+    ) -> Result<()> {
         self.import_file_blocks(model.get_file_blocks()).await?;
-        self.import_weights(&layout, &genesis.stripe_hashes, model).await?;
+        self.import_weights(layout, hashes, model).await?;
         self.open_cluster().await
     }
 

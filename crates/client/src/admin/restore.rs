@@ -103,6 +103,24 @@ fn find_revert_target(actions: &[ActionRecord], backup_version: Version) -> Opti
     (ancestor < backup_version).then_some(ancestor)
 }
 
+/// Returns `restore` as it is sent. Fails if the weights that it would publish are damaged.
+pub(super) fn prepare_request(restore: &Restore, damage: &BackupDamage) -> Result<Restore> {
+    let weights_version = restore.reverted_to.unwrap_or(restore.backup.version);
+    if damage.versions.contains(&weights_version) {
+        return Err(ClientError::InvalidInput(format!(
+            "cannot restore version {weights_version}: {}. Restore another backup, or pass --weights-version with \
+                 one of this backup's intact versions: {:?}",
+            damage.causes.join("; "),
+            Vec::from_iter(restore.backup.stripe_hashes.keys().map(|version| version.0))
+        )));
+    }
+    let mut restore = restore.clone();
+    if restore.backup.stripe_hashes.values().map(Vec::len).sum::<usize>() > MAX_INLINE_HASH_COUNT {
+        restore.defer_stripe_hashes();
+    }
+    Ok(restore)
+}
+
 impl Admin {
     /// Verifies `backup`, and returns the request that restores its intact parts onto `nodes`. It sends nothing.
     pub async fn plan_restore(
@@ -143,21 +161,9 @@ impl Admin {
     /// Creates the ledger on empty nodes, and returns the restored version. No site sees it before the restore is
     /// complete, so the caller can record it first.
     pub async fn begin_restore(&self, restore: &Restore, damage: &BackupDamage) -> Result<Version> {
-        let weights_version = restore.reverted_to.unwrap_or(restore.backup.version);
-        if damage.versions.contains(&weights_version) {
-            return Err(ClientError::InvalidInput(format!(
-                "cannot restore version {weights_version}: {}. Restore another backup, or pass --weights-version with \
-                 one of this backup's intact versions: {:?}",
-                damage.causes.join("; "),
-                Vec::from_iter(restore.backup.stripe_hashes.keys().map(|version| version.0))
-            )));
-        }
+        let restore = prepare_request(restore, damage)?;
         self.check_former_nodes(&restore.former_nodes, &restore.nodes).await?;
         self.require_current_nodes("a restore").await?;
-        let mut restore = restore.clone();
-        if restore.backup.stripe_hashes.values().map(Vec::len).sum::<usize>() > MAX_INLINE_HASH_COUNT {
-            restore.defer_stripe_hashes();
-        }
         let request = Request::post_json("/v1/cluster/restore".into(), &restore);
         Ok(parse_json::<RestoreOutcome>(&request, &self.send_creation_request(&request).await?)?.version)
     }

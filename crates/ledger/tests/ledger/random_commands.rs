@@ -2,7 +2,7 @@
 //! panic, and every entry and state must decode again: either failure would stop all nodes, also at each restart.
 
 use std::collections::BTreeSet;
-use std::panic::catch_unwind;
+use std::panic::{RefUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,12 +12,14 @@ use moefed_protocol::admin::{AccountState, ActionRecord, AdminAction, Genesis, P
 use moefed_protocol::evaluation::MetricReport;
 use moefed_protocol::instructions::Reservation;
 use moefed_protocol::privacy::{DeclaredNoise, NoisySum, PrivacyDeclaration, PrivacyMode, SitePrivacy};
+use moefed_protocol::round::RoundRecord;
 use moefed_protocol::*;
 use moefed_record::{decode_exact, encode_message};
 
 use crate::harness::{Harness, PERIOD_MS, RECORD_BYTES, create_account, create_genesis, create_node};
 use crate::properties::check_invariants;
 use crate::restore::{create_restore, restore_at_level};
+use crate::studies::request_study;
 
 const SEED_COUNT: u64 = 150;
 const STEP_COUNT: usize = 150;
@@ -51,7 +53,7 @@ impl Generator {
 
     /// Returns a recent version, which may be unpublished or released, or any retained one.
     fn draw_version(&mut self) -> Version {
-        let recent = (self.harness.ledger.get_latest_version().0 + 1).saturating_sub(self.draw_below(7));
+        let recent = (self.harness.get_study().get_latest_version().0 + 1).saturating_sub(self.draw_below(7));
         let retained = self.choose_item(&self.harness.list_versions());
         Version(self.choose_item(&[recent, recent, retained, retained, retained, retained, u64::MAX]))
     }
@@ -61,7 +63,7 @@ impl Generator {
     }
 
     fn draw_settings(&mut self) -> Settings {
-        let mut settings = self.harness.ledger.get_settings().clone();
+        let mut settings = self.harness.get_study().get_settings().clone();
         match self.draw_below(8) {
             0 => settings.retained_rounds = self.choose_item(&[0, 1, 2, 5]),
             1 => settings.max_staleness = self.choose_item(&[0, 1, 3, u64::MAX]),
@@ -149,12 +151,12 @@ impl Generator {
             2 | 3 => harness.create_registration(&manifest),
             4 | 5 => harness.create_commit(&manifest),
             6 => Operation::RecordStaleRefusal { site, id, base_version },
-            7 => Operation::CheckDeadline { round: harness.ledger.get_open_round() },
-            8 => Operation::ReleaseRound { round: harness.ledger.get_oldest_round().unwrap() },
+            7 => Operation::CheckDeadline { round: harness.get_study().get_open_round() },
+            8 => Operation::ReleaseRound { round: harness.get_study().get_oldest_round().unwrap() },
             9 => Operation::ReleaseVersions(self.draw_versions()),
             10 => Operation::HoldVersions(self.draw_versions()),
-            11 => harness.ledger.plan_manifest_archival().unwrap_or(Operation::ArchiveManifests(vec![id])),
-            12 => Operation::EvictSubmissions(harness.ledger.list_evictable_submissions()),
+            11 => harness.get_study().plan_manifest_archival().unwrap_or(Operation::ArchiveManifests(vec![id])),
+            12 => Operation::EvictSubmissions(harness.get_study().list_evictable_submissions()),
             13 => Operation::SetNodeFailed { node: NodeId(number as u32), is_failed: self.draw_below(2) == 0 },
             14 => {
                 let (mode, charge_id) = (PrivacyMode::Differential, Some(id.0));
@@ -181,9 +183,9 @@ impl Generator {
             }
             21 => Operation::SetLeases(vec![(id, number < 3)]),
             22 => {
-                let stripe_bytes = vec![RECORD_BYTES; harness.ledger.get_placement().stripes.len()];
+                let stripe_bytes = vec![RECORD_BYTES; harness.get_study().get_placement().stripes.len()];
                 Operation::RecordRoundBytes {
-                    round: harness.ledger.find_uncounted_round().unwrap_or(version),
+                    round: harness.get_study().find_uncounted_round().unwrap_or(version),
                     stripe_bytes,
                 }
             }
@@ -194,8 +196,12 @@ impl Generator {
     fn run_checked<T>(&mut self, command: impl FnOnce(&mut Harness) -> T) {
         let previous = self.harness.ledger.clone();
         command(&mut self.harness);
-        check_invariants(&previous, &self.harness.ledger);
-        check_state(&self.harness.ledger);
+        let ledger = &self.harness.ledger;
+        assert!(decode_exact::<Ledger>(&encode_message(ledger)).unwrap() == *ledger, "the snapshot has another state");
+        for (index, study) in ledger.iterate_studies().filter(|(_, study)| study.is_open()) {
+            check_invariants(previous.get_study(index).filter(|it| it.is_open()).unwrap_or(study), study);
+            check_state(study);
+        }
     }
 
     fn apply_operation(&mut self, operation: Operation) {
@@ -203,13 +209,13 @@ impl Generator {
     }
 
     fn publish_round(&mut self) {
-        self.apply_operation(self.harness.create_publication(self.harness.ledger.get_latest_version().get_next()));
+        self.apply_operation(self.harness.create_publication(self.harness.get_study().get_latest_version().get_next()));
     }
 
     /// Sometimes stops before the close or the publication.
     fn run_round(&mut self) {
         self.publish_round();
-        let version = self.harness.ledger.get_latest_version();
+        let version = self.harness.get_study().get_latest_version();
         for _ in 0..=self.draw_below(3) {
             let (report, manifest) = (self.draw_report(version), self.draw_manifest(version));
             self.apply_operation(report);
@@ -262,7 +268,46 @@ impl Generator {
     fn run_step(&mut self) {
         // The proposers' clocks differ.
         self.harness.time_ms = (self.harness.time_ms + self.draw_below(PERIOD_MS)).saturating_sub(PERIOD_MS / 4);
+        let kind = self.draw_below(200);
+        self.run_command(kind);
+    }
+
+    /// Addresses one of up to three studies. A command must not change another study's round or settings.
+    fn run_step_in_any_study(&mut self) {
+        let indexes = Vec::from_iter(self.harness.ledger.iterate_studies().map(|(index, _)| index));
+        self.harness.study = self.choose_item(&indexes);
+        self.harness.time_ms += self.draw_below(PERIOD_MS);
+        let (name, study) = (self.choose_item(&["sepsis", "stroke"]), self.harness.get_study());
+        let deletion =
+            AdminAction::DeleteStudy { name: study.get_study_name().into(), id: study.get_ancestry().get_root().id };
         match self.draw_below(200) {
+            0..=19 => self.run_checked(|harness| request_study(harness, name, Default::default())),
+            20..=29 => self.run_checked(|harness| harness.execute(deletion)),
+            _ if !self.harness.get_study().is_open() => self.apply_operation(Operation::OpenCluster),
+            _ => {
+                let (previous_rounds, kind) = (self.list_other_rounds(), 7 + self.draw_below(193));
+                self.run_command(kind);
+                assert_eq!(self.list_other_rounds(), previous_rounds);
+            }
+        }
+    }
+
+    fn list_other_rounds(&self) -> Vec<(Version, Option<RoundRecord>, Settings, bool)> {
+        let studies = self.harness.ledger.iterate_studies().filter(|(index, _)| *index != self.harness.study);
+        let describe = |(_, it): (_, &Ledger)| {
+            (
+                it.get_latest_version(),
+                it.build_round_record(it.get_open_round())
+                    .map(|record| RoundRecord { uncounted_sites: Default::default(), ..record }),
+                it.get_settings().clone(),
+                it.is_paused(),
+            )
+        };
+        studies.map(describe).collect()
+    }
+
+    fn run_command(&mut self, kind: u64) {
+        match kind {
             0 => self.start_next_study(),
             1..=3 => self.restore_backup(),
             4..=6 => {
@@ -285,7 +330,6 @@ impl Generator {
 }
 
 fn check_state(ledger: &Ledger) {
-    assert!(decode_exact::<Ledger>(&encode_message(ledger)).unwrap() == *ledger, "the snapshot has another state");
     let backup = ledger.create_backup(0).unwrap();
     assert!(ledger.find_best_version().is_none_or(|best| backup.stripe_hashes.contains_key(&best.version)));
     for round in ledger.get_closing_round().into_iter().chain([ledger.get_open_round()]) {
@@ -296,15 +340,27 @@ fn check_state(ledger: &Ledger) {
     assert!(crate::privacy::estimate_merged_noise(ledger, "site-0").shared.is_none_or(f32::is_finite));
 }
 
+fn run_seeds(default_count: u64, run_generator: impl Fn(Generator) + RefUnwindSafe) {
+    let run_seed =
+        |seed| run_generator(Generator { seed, draw_count: 0, harness: Harness::default(), manifests: Vec::new() });
+    let seed_count = std::env::var("MOEFED_LEDGER_SEEDS").map_or(default_count, |count| count.parse().unwrap());
+    let failing_seeds = Vec::from_iter((0..seed_count).filter(|seed| catch_unwind(|| run_seed(*seed)).is_err()));
+    assert!(failing_seeds.is_empty(), "failing seeds: {failing_seeds:?}");
+}
+
 #[test]
 fn no_sequence_of_commands_panics_or_gives_a_state_that_cannot_be_decoded() {
-    let run_seed = |seed| {
-        let mut generator = Generator { seed, draw_count: 0, harness: Harness::default(), manifests: Vec::new() };
+    run_seeds(SEED_COUNT, |mut generator| {
         let level = generator.draw_level();
         generator.start_study(None, level);
         (0..STEP_COUNT).for_each(|_| generator.run_step());
-    };
-    let seed_count = std::env::var("MOEFED_LEDGER_SEEDS").map_or(SEED_COUNT, |count| count.parse().unwrap());
-    let failing_seeds = Vec::from_iter((0..seed_count).filter(|seed| catch_unwind(|| run_seed(*seed)).is_err()));
-    assert!(failing_seeds.is_empty(), "failing seeds: {failing_seeds:?}");
+    });
+}
+
+#[test]
+fn no_sequence_of_commands_in_three_studies_panics_or_changes_another_study() {
+    run_seeds(SEED_COUNT / 5, |mut generator| {
+        generator.start_study(None, FeatureLevel::LATEST);
+        (0..STEP_COUNT).for_each(|_| generator.run_step_in_any_study());
+    });
 }

@@ -10,7 +10,7 @@ use moefed_record::{decode_exact, encode_message};
 
 use crate::harness::*;
 
-fn request_study(harness: &mut Harness, name: &str, members: StudyMembers) -> Response {
+pub fn request_study(harness: &mut Harness, name: &str, members: StudyMembers) -> Response {
     let genesis = create_genesis(5, 0, 2);
     let source =
         StudySource::Model { layout: genesis.layout, stripe_hashes: genesis.stripe_hashes, settings: genesis.settings };

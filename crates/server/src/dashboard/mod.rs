@@ -42,6 +42,7 @@ const ASSETS: &[(&str, &str, &str)] = &[
     embed_script!("selection.js"),
     embed_script!("sites.js"),
     embed_script!("sources.js"),
+    embed_script!("studies.js"),
     embed_script!("trends.js"),
     embed_script!("verdicts.js"),
 ];

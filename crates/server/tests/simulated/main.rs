@@ -38,5 +38,6 @@ mod requests;
 mod rounds;
 mod site_states;
 mod slow_links;
+mod studies;
 mod substitutes;
 mod voters;

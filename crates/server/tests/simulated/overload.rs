@@ -60,6 +60,38 @@ fn site_with_stalled_uploads_holds_only_its_share_and_only_until_the_timeout() {
 }
 
 #[test]
+fn study_whose_stalled_uploads_fill_every_node_delays_no_submission_of_another() {
+    run_with_cluster(create_options(), async |cluster| {
+        let study = cluster.create_study("sepsis", Default::default()).await;
+        let measure_submission = async |site_index| {
+            let started_at = tokio::time::Instant::now();
+            (study.submit_accepted(site_index).await, started_at.elapsed())
+        };
+        let (first_receipt, unloaded_duration) = measure_submission(0).await;
+        for site_index in 0..SITE_COUNT {
+            let stalled = RawSubmission::new(&cluster, site_index, 0, &[1]);
+            for node in (0..3).map(|index| cluster.get_node(index)) {
+                stalled.begin(&node).await.unwrap();
+                let (site, endpoint) = (stalled.manifest.site.clone(), stalled.format_upload_endpoint(0));
+                let body = create_slow_body(&stalled.chunks[0], 1, Duration::from_secs(3600));
+                spawn(async move { node.call(&site, &endpoint, body).await });
+            }
+        }
+        sleep(Duration::from_secs(1)).await;
+        for node in (0..3).map(|index| cluster.get_node(index)) {
+            assert!(read_metric(&node, "moefed_upload_memory_bytes").await > 0.7 * BUDGET_BYTES as f64);
+        }
+        let (second_receipt, loaded_duration) = measure_submission(1).await;
+        // The stalled uploads keep their memory for 30 s.
+        assert!(
+            loaded_duration < unloaded_duration + Duration::from_secs(5),
+            "{loaded_duration:?}, {unloaded_duration:?}"
+        );
+        study.close_and_verify_round(&[first_receipt, second_receipt]).await;
+    });
+}
+
+#[test]
 fn slow_upload_that_keeps_progressing_has_no_time_limit() {
     run_with_cluster(create_options(), async |cluster| {
         let (node, submission) = (cluster.get_node(0), RawSubmission::new(&cluster, 0, 0, &[1]));

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use moefed_platform::process::run_blocking;
 use moefed_platform::{FileSystem, OpenMode};
 use moefed_protocol::backup::Backup;
@@ -16,8 +16,8 @@ use moefed_record::encode_record;
 use super::archive_writer::ArchiveWriter;
 use super::destination::Destination;
 use super::{
-    ARCHIVE_FILE, BACKUP_FORMAT, BackupDirectory, BackupFile, BackupIndex, INDEX_FILES, format_weights_name,
-    list_stripe_file_ranges,
+    ARCHIVE_FILE, BACKUP_FORMAT, BackupDirectory, BackupFile, BackupIndex, INDEX_FILES, STUDIES_DIRECTORY,
+    format_weights_name, list_stripe_file_ranges,
 };
 use crate::connection::Request;
 use crate::stripe_io::map_stripes;
@@ -115,7 +115,8 @@ impl Admin {
     }
 
     /// Saves the latest version, the pinned versions and the ledger to `path`, which must not hold a backup already.
-    /// Rounds go on meanwhile. It takes what it can from `previous`, and either stays complete if the other is deleted.
+    /// The default study's backup is that of the cluster, and contains one of each named study. Rounds go on meanwhile.
+    /// It takes what it can from `previous`, and either stays complete if the other is deleted.
     pub async fn create_incremental_backup(
         &self,
         path: &Path,
@@ -129,6 +130,7 @@ impl Admin {
         // `index` is not declared, because the backup is complete as soon as it exists.
         let mut names = Vec::from_iter(ledger.stripe_hashes.keys().copied().map(format_weights_name));
         names.extend([ARCHIVE_FILE.into(), INDEX_FILES[1].into()]);
+        names.extend((!ledger.named_studies.is_empty()).then(|| STUDIES_DIRECTORY.into()));
         names.extend(INDEX_FILES.map(|name| format!("{name}.tmp")));
         let destination = run_blocking(move || destination.declare_files(&names).map(|()| destination)).await?;
         let index = BackupIndex {
@@ -148,9 +150,31 @@ impl Admin {
         backup.index.records = self.save_records(&archive, &backup.index.ledger.archive_keys).await?;
         backup.index.verification_offset = archive.verification_offset;
         backup.index.lost_record_hashes = std::mem::take(archive.lost_record_hashes.get_mut());
+        let added_bytes =
+            weights_bytes + archive.written_bytes.into_inner() + self.save_studies(&mut backup, previous).await?;
         backup.write_index().await?;
         run_blocking(move || destination.remove_marker()).await?;
-        Ok(BackupOutcome { backup, added_bytes: weights_bytes + archive.written_bytes.into_inner() })
+        Ok(BackupOutcome { backup, added_bytes })
+    }
+
+    /// Returns the bytes downloaded. A study that has been deleted meanwhile is left out.
+    async fn save_studies(&self, backup: &mut BackupDirectory, previous: Option<&BackupDirectory>) -> Result<u64> {
+        let mut added_bytes = 0;
+        for name in backup.index.ledger.named_studies.clone() {
+            let (client, path) = (self.select_study(&name)?, backup.get_study_path(&name)?);
+            let previous =
+                OptionFuture::from(previous.map(|previous| previous.open_study(&name))).await.and_then(Result::ok);
+            match Box::pin(client.create_incremental_backup(&path, backup.file_system.clone(), previous.as_ref())).await
+            {
+                Ok(outcome) => added_bytes += outcome.added_bytes,
+                Err(error) if self.list_studies().await?.iter().any(|study| study.name == name) => return Err(error),
+                Err(_) => {
+                    tracing::warn!(study = name, "leaving out a study that was deleted during the backup");
+                    backup.index.ledger.named_studies.remove(&name);
+                }
+            }
+        }
+        Ok(added_bytes)
     }
 
     /// Holds every version that no pin retains, including those whose download has yet to begin.

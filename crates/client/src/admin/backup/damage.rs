@@ -38,9 +38,12 @@ impl BackupFile {
 }
 
 impl BackupDirectory {
-    /// Fails if any byte of the backup is damaged.
+    /// Fails if any byte of the backup, or of a study's within it, is damaged.
     pub async fn verify_contents(&self) -> Result<()> {
-        let causes = self.find_damage().await?.causes;
+        let mut causes = self.find_damage().await?.causes;
+        for name in &self.index.ledger.named_studies {
+            causes.extend(self.open_study(name).await?.find_damage().await?.causes);
+        }
         if causes.is_empty() { Ok(()) } else { Err(ClientError::InvalidInput(causes.join("; "))) }
     }
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use moefed_platform::{FileSystem, OpenMode};
 use moefed_record::{decode_record, encode_record};
 
-use super::BACKUP_FORMAT;
+use super::{BACKUP_FORMAT, STUDIES_DIRECTORY};
 use crate::{ClientError, Result};
 
 const MARKER_FILE: &str = "incomplete-moefed-backup";
@@ -35,7 +35,10 @@ impl Destination {
             _ => ClientError::wrap_io(&path)(error),
         })?;
         let names = list_interrupted_files(&*file_system, &path)?;
-        let removal = names.iter().try_for_each(|name| file_system.remove_file(&path.join(name)));
+        let removal = names.iter().try_for_each(|name| match name.as_str() {
+            STUDIES_DIRECTORY => file_system.remove_directory(&path.join(name)),
+            _ => file_system.remove_file(&path.join(name)),
+        });
         removal.and_then(|()| file_system.sync_directory(&path)).map_err(ClientError::wrap_io(&path))?;
         Ok(Self { file_system, path, _lock: lock })
     }

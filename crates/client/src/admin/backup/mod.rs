@@ -5,6 +5,7 @@
 //! index-copy   the same bytes, for when `index` is damaged
 //! archive      the records of receipts, rounds and actions, in any order
 //! version-N    the stripes of version N as raw f32, concatenated
+//! studies/NAME in the default study's backup, that of each named study
 //! ```
 //!
 //! The index is written last, after everything else is durable, so a directory with an index is a complete backup.
@@ -26,6 +27,7 @@ use moefed_platform::process::run_blocking;
 use moefed_platform::{File, FileSystem, OpenMode};
 use moefed_protocol::admin::ActionRecord;
 use moefed_protocol::backup::{Backup, LOST_RECORD};
+use moefed_protocol::limits::validate_name;
 use moefed_protocol::round::RoundRecord;
 use moefed_protocol::{Hash, ModelLayout, StripeIndex, Version};
 use moefed_record::decode_record;
@@ -38,6 +40,7 @@ use crate::{ClientError, Result, StripeSource};
 const BACKUP_FORMAT: u32 = 1;
 const INDEX_FILES: [&str; 2] = ["index", "index-copy"];
 const ARCHIVE_FILE: &str = "archive";
+const STUDIES_DIRECTORY: &str = "studies";
 const ACTION_KEY_PREFIX: &str = "action-";
 const ROUND_KEY_PREFIX: &str = "round-";
 /// A page of records ends with the one that reaches this size. In a restore each is a log entry, and nodes keep the
@@ -196,6 +199,17 @@ impl BackupDirectory {
             Ok(Self { path, file_system, index, shares_files: false })
         })
         .await
+    }
+
+    /// Opens the backup of one of the `named_studies` in this backup of the cluster.
+    pub async fn open_study(&self, name: &str) -> Result<Self> {
+        let backup = Self::open(&self.get_study_path(name)?, self.file_system.clone()).await?;
+        Ok(Self { shares_files: self.shares_files, ..backup })
+    }
+
+    fn get_study_path(&self, name: &str) -> Result<PathBuf> {
+        validate_name("study", name)?;
+        Ok(self.path.join(STUDIES_DIRECTORY).join(name))
     }
 
     /// Lets the next backup share files with this one. That saves space, but damage to a file then affects both.

@@ -2,6 +2,8 @@
 
 export const TOKEN_KEY = "moefed-token";
 const FEATURE_LEVEL = 5;
+/** The study that the page shows, as in `dashboard?study=sepsis`. */
+export const STUDY = new URLSearchParams(location.search).get("study") || "default";
 const REQUEST_TIMEOUT_MS = 10000;
 /** A value is stale once its replacement is this late. A status takes 1.2 s while another node hangs. */
 const STALE_DELAY_MS = 2500;
@@ -14,9 +16,10 @@ const responseBytes = new WeakMap();
 /** Returns the encoded length of `response`, or 0 if `fetchJson` did not return it. */
 export const getResponseBytes = (response) => responseBytes.get(response) ?? 0;
 
-export async function fetchJson(path, token = sessionStorage.getItem(TOKEN_KEY)) {
+export async function fetchJson(path, { study = STUDY, token = sessionStorage.getItem(TOKEN_KEY) } = {}) {
+  const prefix = study === "default" ? "" : `studies/${encodeURIComponent(study)}/`;
   const headers = { Authorization: `Bearer ${token}`, "moefed-feature-level": FEATURE_LEVEL };
-  const response = await fetch(`v1/${path}`, {
+  const response = await fetch(`v1/${prefix}${path}`, {
     headers,
     cache: "no-store",
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),

@@ -1,6 +1,6 @@
 // Signs the operator in, renders every card from its sources, and marks a card whose data is stale or missing.
 
-import { TOKEN_KEY, fetchJson } from "./api.js";
+import { STUDY, TOKEN_KEY, fetchJson } from "./api.js";
 import { renderDeltaPlot } from "./delta-plot.js";
 import { renderDiagnosis } from "./diagnosis.js";
 import { setImprovementSign } from "./directions.js";
@@ -13,7 +13,8 @@ import { renderCountdown, renderOverview } from "./overview.js";
 import { renderQuality } from "./quality.js";
 import { formatFragment, readSelection } from "./selection.js";
 import { renderSites } from "./sites.js";
-import { PAGE_LENGTH, discardSources, getShownSource, refreshSources, sources } from "./sources.js";
+import { PAGE_LENGTH, discardSources, fetchStudies, getShownSource, refreshSources, sources } from "./sources.js";
+import { formatStudyUrl, renderStudies } from "./studies.js";
 import { judgeMetrics } from "./trends.js";
 import { renderVerdicts } from "./verdicts.js";
 
@@ -93,6 +94,7 @@ function renderViews() {
   const round = selection.round ?? shownRound?.round;
   for (const label of document.querySelectorAll(".shown-round"))
     updateChildren(label, round === undefined ? [] : `round ${round}`);
+  renderStudies(state);
   renderOverview(state);
   renderDiagnosis(state);
   renderVerdicts(state);
@@ -122,8 +124,14 @@ function showPage() {
 async function signIn(token) {
   replaceContent("sign-in-error", "Checking the token…");
   try {
-    await fetchJson("status?experts=", token);
+    await fetchJson("status?experts=", { token });
   } catch (error) {
+    // Only a study operator's list has members and lacks the default study.
+    const [study] = error.status === 403 ? await fetchStudies(token).catch(() => []) : [];
+    if (study?.members && ![STUDY, "default"].includes(study.name)) {
+      sessionStorage.setItem(TOKEN_KEY, token);
+      return location.assign(formatStudyUrl(study.name));
+    }
     const outageMessage = `The token could not be checked: ${error.message}. Try another node, or run moefed status.`;
     return signOut(DENIAL_MESSAGES[error.status] ?? outageMessage);
   }
@@ -136,7 +144,7 @@ function signOut(message) {
   discardSources();
   findElement("sign-in").reset();
   replaceContent("sign-in-error", message);
-  for (const id of ["connection", "live-link"]) replaceContent(id);
+  for (const id of ["connection", "live-link", "studies"]) replaceContent(id);
   showPage();
 }
 
@@ -162,6 +170,7 @@ document.addEventListener("keydown", (event) => {
   event.preventDefault();
   findElement("site-filter").focus();
 });
+if (STUDY !== "default") document.title = `${STUDY} - moefed`;
 window.addEventListener("hashchange", showPage);
 setInterval(pollSources, TICK_INTERVAL_MS);
 showPage();

@@ -4,7 +4,7 @@ import { createLinearAxis, createLogAxis, findRange } from "./axes.js";
 import { createBadge, createLink, createNote, createRule, createSvgElement, createSvgText } from "./dom.js";
 import { createLimitedTable, createSiteLink, formatClasses, getLinkAttributes, limitItems, replaceContent } from "./dom.js";
 import { formatCount, formatPlural, formatValue, shortenName } from "./format.js";
-import { listMeans, listMetrics, listReports } from "./reports.js";
+import { listClusterMeans, listMeans, listMetrics, listReports } from "./reports.js";
 import { MAX_REPORT_AGE } from "./sources.js";
 import { judgeMetric } from "./trends.js";
 
@@ -41,12 +41,13 @@ function describeReporters({ siteCount, joinedCount, leftCount }) {
   return formatPlural(siteCount, "site") + (changes.length ? ` (${changes.join(", ")})` : "");
 }
 
-function createPlot({ metric, worseningSites }, reports, means, best, selection) {
+function createPlot({ metric, worseningSites }, reports, means, comparedMeans, best, selection) {
   const seriesBySite = Map.groupBy(reports, (report) => report.site);
   const shownSeries = limitItems([...seriesBySite], MAX_SERIES_COUNT, ([site]) => worseningSites.has(site));
   const selectedSeries = seriesBySite.get(selection.site) ?? [];
-  const xAxis = createVersionAxis(means.map((point) => point.version));
-  const yAxis = createValueAxis(reports.map((report) => report.value));
+  const versions = new Set([...means, ...comparedMeans].map((point) => point.version));
+  const xAxis = createVersionAxis([...versions].sort((left, right) => left - right));
+  const yAxis = createValueAxis([...reports, ...comparedMeans].map((report) => report.value));
   // The first point is repeated, so that a series with one point is drawn as a dot.
   const createLine = (series, className) => {
     const points = [series[0], ...series].map(
@@ -87,6 +88,7 @@ function createPlot({ metric, worseningSites }, reports, means, best, selection)
       const className = formatClasses("site", { single: series.length === 1, worsening: worseningSites.has(site) });
       return createTarget({ site }, site, createLine(series, className));
     }),
+    comparedMeans.length ? createLine(comparedMeans, "compared") : [],
     [0, ...shiftIndexes].map((start, index) => createLine(means.slice(start, shiftIndexes[index]), "mean")),
     shiftIndexes.map((index) => createLine(means.slice(index - 1, index + 1), "mean shifted")),
     selectedSeries.length ? createLine(selectedSeries, `highlighted ${selectedSeries.length > 1 ? "" : "single"}`) : [],
@@ -121,6 +123,11 @@ function renderSiteValues(state, metric, reports, means) {
   );
 }
 
+function describeComparison({ selection, comparison, failures }, comparedMeans, metric) {
+  const absence = failures.comparison ?? (comparison ? `no report of ${metric}` : "loading");
+  return comparedMeans.length ? `mean of ${selection.compare}` : `${selection.compare}: ${absence}`;
+}
+
 export function renderQuality(state) {
   const { evaluations, selection } = state;
   const metrics = listMetrics(evaluations);
@@ -141,11 +148,13 @@ export function renderQuality(state) {
   const [reports, judgement] = [listReports(evaluations, metric), judgeMetric(state, metric)];
   const means = listMeans(reports, evaluations, metric);
   const best = evaluations.best?.metric === metric ? evaluations.best : null;
-  replaceContent("quality-plot", createPlot(judgement, reports, means, best, selection));
+  const comparedMeans = state.comparison ? listClusterMeans(state.comparison, metric) : [];
+  replaceContent("quality-plot", createPlot(judgement, reports, means, comparedMeans, best, selection));
   replaceContent(
     "quality-legend",
     createBadge("mean", "mean, weighted by records"),
     means.some((mean) => mean.isShifted) ? createBadge("mean shifted", "shifted by other reporters") : [],
+    selection.compare ? createBadge("compared", describeComparison(state, comparedMeans, metric)) : [],
     createBadge("site", "each site"),
     judgement.worseningSites.size ? createBadge("worsening", "getting worse") : [],
     reports.some(({ site }) => site === selection.site) ? createBadge("highlighted", shortenName(selection.site)) : [],

@@ -14,6 +14,12 @@ const getOwnValue = (object, key) => (Object.hasOwn(object, key) ? object[key] :
 
 export const listMetrics = ({ versions }) => [...new Set(versions.flatMap(({ means }) => Object.keys(means)))].sort();
 
+/** Returns the means that the cluster computed, for a page without the sites' values. */
+export const listClusterMeans = ({ versions }, metric) =>
+  versions
+    .map(({ version, means }) => ({ version, value: getOwnValue(means, metric)?.mean }))
+    .filter(({ value }) => value !== undefined);
+
 /** Second differences remove a trend. They are scaled to one record. */
 function listDifferences(series) {
   const reports = series.slice(-SCATTER_WINDOW_LENGTH - 2);

@@ -7,7 +7,8 @@ export function readSelection() {
   const parameters = readParameters();
   const readIndex = (name) => (/^\d{1,15}$/.test(parameters.get(name)) ? Number(parameters.get(name)) : null);
   const [round, expert, before] = ["round", "expert", "before"].map(readIndex);
-  return { round, expert, before, site: parameters.get("site") || null, metric: parameters.get("metric") || null };
+  const [site, metric, compare] = ["site", "metric", "compare"].map((name) => parameters.get(name) || null);
+  return { round, expert, before, site, metric, compare };
 }
 
 /** Returns the fragment of the current selection with `change` applied. */

@@ -10,6 +10,8 @@ export const MISSED_ROUND_COUNT = 3;
 const POLL_INTERVAL_MS = 1500;
 /** The list has about 150 bytes for each site. */
 const SITE_STATE_INTERVAL_MS = 10000;
+/** For the list of studies, and for the means of a compared one. */
+const STUDY_POLL_INTERVAL_MS = 5000;
 /** Sites may still report the metrics of this many versions before the latest. */
 export const MAX_REPORT_AGE = 3;
 const MAX_PLOTTED_VERSION_COUNT = 1000;
@@ -128,6 +130,8 @@ export const getCurrentRound = (status) => status?.final_version || status?.open
 
 export const getLastPageRound = (before) => Math.max(1, Math.min(getStatus().open_round, (before ?? Infinity) - 1));
 
+export const fetchStudies = (token) => fetchJson("studies", { study: "default", token });
+
 const createSource = (load, countBytes) => new Source(POLL_INTERVAL_MS, load, countBytes);
 const getPageBytes = (evaluations) => evaluations?.byteCount ?? 0;
 
@@ -144,6 +148,8 @@ export const sources = {
   siteStates: new Source(SITE_STATE_INTERVAL_MS, fetchSiteStates),
   latestEvaluations: createSource(() => fetchEvaluations(sources.latestEvaluations, null), getPageBytes),
   pageEvaluations: createSource((before) => before && fetchEvaluations(sources.pageEvaluations, before), getPageBytes),
+  studies: new Source(STUDY_POLL_INTERVAL_MS, () => fetchStudies()),
+  comparison: new Source(STUDY_POLL_INTERVAL_MS, (study) => study && fetchJson("evaluations", { study })),
 };
 
 /** The study and the restores to which `cache` and the sources' values belong. */
@@ -151,8 +157,8 @@ let knownLineage = null;
 
 /** A restore or a next study discards rounds that were final, so everything that was loaded before it is dropped. */
 const lineageSource = createSource(async () => {
-  const { first_version: firstVersion, restores } = await fetchJson("round");
-  const lineage = JSON.stringify([firstVersion, restores]);
+  const { first_version: firstVersion, restores, ancestry } = await fetchJson("round");
+  const lineage = JSON.stringify([firstVersion, restores, ancestry]);
   if (knownLineage !== null && lineage !== knownLineage) discardSources();
   knownLineage = lineage;
 });
@@ -166,6 +172,7 @@ export function refreshSources(selection) {
     [activity?.round, expert],
   ];
   const parameters = { selectedRound: [round], shares, records: [before], verdicts, pageEvaluations: [before] };
+  parameters.comparison = [selection.compare];
   if (expert !== null && expert !== statusExpert) sources.status.expireValue();
   if (sources.openRound.value?.round < getCurrentRound(getStatus())) sources.openRound.expireValue();
   const names = getStatus() ? Object.keys(sources) : ["status"];
