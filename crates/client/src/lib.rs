@@ -5,6 +5,7 @@
 //! for [`ClientOptions::timeout`].
 
 mod admin;
+pub mod broker;
 pub mod budget;
 mod connection;
 mod enrolment;
@@ -23,6 +24,7 @@ pub use admin::{
     Admin, AuditReport, BackupDamage, BackupDirectory, BackupOutcome, ClusterSpec, ExpertShares, KnownAccounts,
     Predecessor, SiteShare, StudySpec, list_assigned_tokens,
 };
+pub use connection::create_transport;
 pub use enrolment::register_token;
 pub use error::{ClientError, Result};
 pub use options::{ClientOptions, Event, Observer, STUDY_VARIABLE};

@@ -5,9 +5,11 @@ use std::sync::Arc;
 use moefed_package::{Approvals, FailureLogs, Package};
 use moefed_platform::process::run_blocking;
 use moefed_platform::{FileSystem, OsFileSystem, Transport};
+use moefed_protocol::api::{ClusterInfo, RoundInfo};
 use moefed_protocol::config::SiteConfig;
 use moefed_protocol::package::{MAX_PACKAGE_BYTES, PackageOffer, PublishedPackage, parse_study_identity};
 use moefed_protocol::site_state::AgentState;
+use moefed_protocol::study::StudyInfo;
 use moefed_protocol::{Hash, quote_excerpt};
 
 use crate::connection::{Connection, Request, create_transport};
@@ -37,6 +39,20 @@ impl PackageClient {
             approvals: Approvals::new(config, file_system.clone()),
             failure_logs: FailureLogs::new(config, file_system),
         })
+    }
+
+    /// Returns the studies that the site is in. The client must be that of the default study.
+    pub async fn list_studies(&self) -> Result<Vec<StudyInfo>> {
+        self.connection.request_json(Request::get("/v1/studies".into())).await
+    }
+
+    pub async fn get_round(&self) -> Result<RoundInfo> {
+        self.connection.poll_round(None).await
+    }
+
+    /// Later requests can use the nodes of the result.
+    pub async fn fetch_cluster_info(&self) -> Result<ClusterInfo> {
+        self.connection.fetch_cluster_info().await
     }
 
     pub async fn get_offer(&self) -> Result<PackageOffer> {

@@ -196,6 +196,14 @@ impl SiteConfig {
         }
     }
 
+    pub fn get_agent_directory(&self) -> PathBuf {
+        self.state_directory.join("agent")
+    }
+
+    pub fn get_agent_study_directory(&self) -> PathBuf {
+        self.get_agent_directory().join("studies").join(self.get_study())
+    }
+
     pub fn resolve_paths(&mut self, directory: &Path) {
         self.state_directory = directory.join(&self.state_directory);
         let key_file = self.privacy.key_file.take().unwrap_or_else(|| format!("{}.key", self.site).into());

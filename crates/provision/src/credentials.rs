@@ -26,6 +26,10 @@ use crate::{InputError, LockedDeployment, ensure_input};
 const AUDITOR_NAME: &str = "auditor";
 const CA_FILE: &str = "ca.pem";
 const SECRET_COMMENT: &str = "Holds a secret token. Keep it readable by its owner only, and keep ca.pem beside it.";
+
+pub fn write_site_config(path: &Path, config: &SiteConfig) -> Result<()> {
+    write_toml(path, SECRET_COMMENT, config)
+}
 const TOKEN_COMMENT: &str = "A secret token. Replace the line `token = ...` of the site's kit with this one.";
 
 /// A new token that is on disk and that the cluster may not know yet.

@@ -24,6 +24,7 @@ mod zone_balance;
 pub use bootstrap::Bootstrap;
 pub use child_guard::ChildGuard;
 pub use cluster_record::LoggedCommand;
+pub use credentials::write_site_config;
 pub use deployment::{Deployment, LockedDeployment};
 pub use description::Description;
 pub use invitation_code::InvitationCode;

@@ -50,14 +50,14 @@ pub struct StartCommand {
 pub struct ClusterOptions {
     /// Version 0: a safetensors file, an index file or a directory
     #[arg(long)]
-    model: Option<PathBuf>,
+    pub model: Option<PathBuf>,
     #[command(flatten)]
     shape: ClusterShape,
     /// Reserve experts for some sites, such as 30,31=site-000,site-001; can be repeated
     #[arg(long = "reserve", value_name = "EXPERTS=SITES", value_parser = parse_reservation)]
     reservations: Vec<Reservation>,
     #[command(flatten)]
-    layout: LayoutOptions,
+    pub layout: LayoutOptions,
     #[command(flatten)]
     settings: SettingsOptions,
 }

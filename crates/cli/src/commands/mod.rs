@@ -121,7 +121,11 @@ impl Command {
 
     pub fn get_default_log_filter(&self) -> &'static str {
         // The consensus crate logs what matters of openraft's events, which include one for each failed heartbeat.
-        if matches!(self, Self::Node(_)) { "info,openraft=off" } else { "warn" }
+        match self {
+            Self::Node(_) => "info,openraft=off",
+            Self::Site(site::SiteCommand::Agent(agent)) if !agent.is_local_run => "info",
+            _ => "warn",
+        }
     }
 }
 

@@ -104,7 +104,7 @@ impl Drop for StallTimer<'_> {
 }
 
 /// Returns the HTTPS transport for `config`. It honours `HTTPS_PROXY` and `NO_PROXY`.
-pub(crate) fn create_transport(config: &ConnectionConfig, link: Option<Arc<Link>>) -> Result<Arc<dyn Transport>> {
+pub fn create_transport(config: &ConnectionConfig, link: Option<Arc<Link>>) -> Result<Arc<dyn Transport>> {
     let options =
         HttpsOptions { ca_file: config.ca_file.clone(), use_proxy_environment: true, link, ..Default::default() };
     let transport = HttpsTransport::new(options).map_err(|error| ClientError::InvalidInput(error.to_string()))?;

@@ -187,7 +187,7 @@ impl LogEntry {
 }
 
 impl PrivacyLogEntry {
-    pub(crate) fn new(
+    pub fn new(
         config: &PrivacyConfig,
         base_version: Version,
         tokens: TokenCounts,

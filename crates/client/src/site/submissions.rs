@@ -262,9 +262,9 @@ impl StateDirectory {
 /// Returns the receipts in the site's state directory, by base version. It blocks, and works while another process
 /// has the site open.
 pub fn read_receipts(config: &SiteConfig, file_system: Arc<dyn FileSystem>) -> Result<Vec<ListedReceipt>> {
-    let directory = StateDirectory::new(file_system, config.get_study_directory());
+    let directory = StateDirectory::new(file_system.clone(), config.get_study_directory());
     directory.check_identity(config)?;
-    directory.list_receipts()
+    Ok([directory.list_receipts()?, crate::broker::AgentReceipts::new(config, file_system).list_receipts()?].concat())
 }
 
 /// Returns all the site's receipts from the cluster, by base version. It does not use the state directory.

@@ -1,5 +1,6 @@
 //! `moefed run`: a whole study on this machine.
 
+mod local_package;
 mod rounds;
 mod site_processes;
 mod summary;
@@ -18,6 +19,7 @@ use moefed_provision::LocalCluster;
 use moefed_provision::local_cluster::list_site_config_paths;
 use serde_json::json;
 
+use self::local_package::LocalPackage;
 use self::rounds::{follow_rounds, publish_outdated_round, wait_for_sites};
 use self::site_processes::SiteProcesses;
 use self::summary::{RunSummary, TokenTally};
@@ -30,13 +32,22 @@ use crate::exit::{ExitStatus, create_error};
 use crate::export::{check_export_path, describe_export, export_version};
 use crate::shutdown::run_until_signal;
 
-/// Run a study on this machine: a cluster, and your command once for each site
+/// Run a study on this machine: a cluster, and a package or your command once for each site
 ///
+/// A package runs as at a hospital, in the sandbox of `moefed site agent`.
 /// Each command gets MOEFED_SITE_CONFIG, MOEFED_SITE_INDEX and MOEFED_SITE_COUNT. A round closes at its deadline, or as
 /// soon as every site has submitted. If a site fails, everything stops.
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  moefed run --model model.safetensors --sites 20 --rounds 5 -- python train.py")]
+#[command(
+    after_help = "Examples:\n  moefed run my-study --sites 20 --rounds 5\n  moefed run --model model.safetensors --sites 20 --rounds 5 -- python train.py"
+)]
 pub struct RunCommand {
+    /// A study's package: study.toml and the code
+    #[arg(value_name = "DIRECTORY", conflicts_with = "command")]
+    package_directory: Option<PathBuf>,
+    /// Each site's data set, with {site} for its name, such as data/{site} [default: the package's synthetic patients]
+    #[arg(long, value_name = "PATH", conflicts_with = "command")]
+    dataset: Option<PathBuf>,
     /// Stop after this many rounds [default: when every site has exited]
     #[arg(long = "rounds", value_parser = clap::value_parser!(u32).range(1..))]
     round_count: Option<u32>,
@@ -57,7 +68,7 @@ pub struct RunCommand {
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     round_timeout: Option<Duration>,
     /// The program of one site, and its arguments
-    #[arg(last = true, required = true)]
+    #[arg(last = true, required_unless_present = "package_directory")]
     command: Vec<OsString>,
     #[command(flatten)]
     link: LinkOptions,
@@ -66,8 +77,15 @@ pub struct RunCommand {
 }
 
 impl RunCommand {
-    pub async fn run(self, context: &Context) -> Result<ExitStatus> {
-        let cluster = run_until_signal(self.run_study(context)).await?.context("interrupted")?;
+    pub async fn run(mut self, context: &Context) -> Result<ExitStatus> {
+        let read_package = |directory| LocalPackage::read(directory, self.dataset.as_deref());
+        let package = self.package_directory.as_deref().map(read_package).transpose()?;
+        if let Some(package) = &package {
+            package.apply_model_defaults(&mut self.cluster)?;
+            let arguments = ["site", "agent", "--local-run"].map(OsString::from);
+            self.command = [std::env::current_exe()?.into()].into_iter().chain(arguments).collect();
+        }
+        let cluster = run_until_signal(self.run_study(context, package.as_ref())).await?.context("interrupted")?;
         if self.keep_running {
             eprintln!("{} Ctrl-C stops the cluster.", describe_dashboard(&cluster.get_admin_config_path())?);
             run_until_signal(std::future::pending::<Result<()>>()).await?;
@@ -75,7 +93,7 @@ impl RunCommand {
         Ok(ExitStatus::Success)
     }
 
-    async fn run_study(&self, context: &Context) -> Result<LocalCluster> {
+    async fn run_study(&self, context: &Context, package: Option<&LocalPackage>) -> Result<LocalCluster> {
         let time = humantime::format_rfc3339_millis(SystemTime::now()).to_string().replace(':', "-");
         let directory = self.data_directory.clone().unwrap_or_else(|| ["moefed-runs", &time].iter().collect());
         // The cluster's start creates its directory, which may receive the output.
@@ -91,7 +109,7 @@ impl RunCommand {
         );
         let admin = cluster.connect_admin()?;
         let (version, summary) = tokio::select! {
-            result = self.run_sites(&directory, &admin) => result,
+            result = self.run_sites(&directory, &admin, package) => result,
             never = log_node_exits(&cluster) => never,
         }?;
         let mut metrics = admin.list_evaluations(EvaluationQuery { all_sites: true, ..Default::default() }).await?;
@@ -116,13 +134,21 @@ impl RunCommand {
     }
 
     /// Returns the last version. Rounds are then paused, so that no further submission is published.
-    async fn run_sites(&self, directory: &Path, admin: &Admin) -> Result<(Version, RunSummary)> {
+    async fn run_sites(
+        &self,
+        directory: &Path,
+        admin: &Admin,
+        package: Option<&LocalPackage>,
+    ) -> Result<(Version, RunSummary)> {
         let config_paths = list_site_config_paths(&std::path::absolute(directory)?);
         if config_paths.is_empty() {
             return Err(create_error(ExitStatus::BadInput, "the cluster has no site; --sites must be at least 1"));
         }
         admin.execute(AdminAction::ResumeRounds).await?;
         publish_outdated_round(admin).await?;
+        if let Some(package) = package {
+            package.deploy_package(admin, directory, &config_paths).await?;
+        }
         let first_version = admin.get_round().await?.version;
         let last_version = self.round_count.map(|count| Version(first_version.0 + u64::from(count)));
         let environment = [

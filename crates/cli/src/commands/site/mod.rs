@@ -1,5 +1,6 @@
 //! `moefed site`: the commands of a training site.
 
+mod agent;
 mod approve;
 mod check;
 mod enrol;
@@ -28,6 +29,7 @@ use crate::exit::ExitStatus;
 
 #[derive(clap::Subcommand)]
 pub enum SiteCommand {
+    Agent(agent::AgentCommand),
     Enrol(enrol::EnrolCommand),
     Sync(sync::SyncCommand),
     Submit(submit::SubmitCommand),
@@ -58,6 +60,7 @@ impl SiteCommand {
     pub async fn run(self, context: &Context) -> Result<ExitStatus> {
         match self {
             Self::Enrol(command) => command.run(context).await,
+            Self::Agent(command) => command.run(context).await,
             Self::Sync(command) => command.run(context).await,
             Self::Submit(command) => command.run(context).await,
             Self::Receipts { site, all } => print_receipts(context, &site, all).await,
