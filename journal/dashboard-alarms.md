@@ -37,6 +37,21 @@ estimate after three versions. It also made the list of private sites unnecessar
 
 A rise of 1.1 under a noise of 0.2 is found in only a third of the studies at that moment. That is the price of no alarm among 400 sites.
 
+## A missed label shift
+
+The system test with shifted labels failed once in 24 runs. Ten recorded runs gave the true accuracies, and 2,000 draws of the declared noise on
+each gave the verdicts. The site's accuracy fell from 0.78 to 0.09 under a noise of 0.04, and the page said nothing in 2.4% of the draws. Its scatter
+came from ten second differences, two of which held the fall itself, and a margin of 60% then tripled the error.
+
+| Own scatter of a series with declared noise | Wrong verdicts of 20,000 | A rise under a noise of 0.2 is named | False alarms at a site, if the model fluctuates by twice the noise |
+|---|---|---|---|
+| With the margin | 480 | 37% | 8% |
+| Without it (chosen) | 2 | 59% | 15% |
+| Divided by it | 6 | 75% | 26% |
+| Ignored | 6 | 79% | 77% |
+
+The test is unchanged. What remains, about 1 run in 5,000, is mostly a second site's noise, which gives "worse everywhere".
+
 ## The plot
 
 Clipping the axis to the central 98% of the values drew a falling site as a level line. The axis now covers every value, and becomes

@@ -52,6 +52,11 @@ const collapsing = (version) => (version < 20 ? 0.92 : 0.71);
 for (const [name, scenario] of Object.entries({
   "Flat, declared noise of 0.3": { kind: "declared", noise: 0.3, getValue: () => 1 },
   "The same at 400 sites": { kind: "declared", noise: 0.3, getValue: () => 1, siteCount: 400 },
+  "Flat, declared noise of 0.1, and twice that undeclared": {
+    kind: "declared",
+    noise: 0.1,
+    getValue: () => 1 + 0.2 * drawNormal(),
+  },
   "Flat, undeclared noise of 0.3": { kind: "undeclared", noise: 0.3, getValue: () => 1 },
   "The same at one site": { kind: "undeclared", noise: 0.3, getValue: () => 1, siteCount: 1 },
   "Flat, exact, sampling noise of 0.1": { kind: "exact", noise: 0.1, getValue: () => 1 },

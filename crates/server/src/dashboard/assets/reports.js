@@ -31,12 +31,12 @@ function listDifferences(series) {
     );
 }
 
-/** The median ignores a few jumps, and the last factor allows for its own error. Returns `null` if there are too few. */
-function estimateScatter(differences) {
+/** The median ignores a few jumps, and the margin allows for its own error. Returns `null` if there are too few. */
+function estimateScatter(differences, hasMargin = true) {
   const count = differences.length;
   return count < MIN_SCATTER_COUNT
     ? null
-    : (Float64Array.from(differences).sort()[count >> 1] / UNIT_MEDIAN) * (1 + 6 / count);
+    : (Float64Array.from(differences).sort()[count >> 1] / UNIT_MEDIAN) * (hasMargin ? 1 + 6 / count : 1);
 }
 
 /**
@@ -55,7 +55,8 @@ export function listReports({ versions }, metric) {
   const undeclaredSeries = group.filter((series) => series.some((report) => report.deviation === undefined));
   const commonScatter = estimateScatter(undeclaredSeries.flatMap(listDifferences)) ?? Infinity;
   for (const series of group) {
-    const ownScatter = estimateScatter(listDifferences(series)) ?? 0;
+    // Declared noise already bounds the error from below. With a margin too, 2% of falls by 17 deviations were missed.
+    const ownScatter = estimateScatter(listDifferences(series), undeclaredSeries.includes(series)) ?? 0;
     for (const report of series) {
       const { value, record_count: count, deviation } = report;
       // A record's variance is taken to be that of a Bernoulli variable for a fraction, and of an exponential otherwise.
