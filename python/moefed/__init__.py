@@ -4,6 +4,7 @@ import importlib
 from types import ModuleType
 
 from moefed._arguments import Encoding, WeightsFormat
+from moefed.cohort import Categories, Count, Histogram, Mean, Scores
 from moefed.errors import (
     AuthenticationError,
     InvalidInputError,
@@ -26,11 +27,15 @@ from moefed.upload import Upload
 
 __all__ = [
     "AuthenticationError",
+    "Categories",
+    "Count",
     "Encoding",
     "Evaluation",
     "Group",
+    "Histogram",
     "InvalidInputError",
     "Layout",
+    "Mean",
     "ModelMismatchError",
     "MoefedError",
     "Outlier",
@@ -39,6 +44,7 @@ __all__ = [
     "RecordCount",
     "RefusalReason",
     "RoundInfo",
+    "Scores",
     "Site",
     "Snapshot",
     "StateLockedError",

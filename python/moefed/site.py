@@ -26,6 +26,7 @@ from moefed._arguments import (
     convert_tokens,
 )
 from moefed._state_files import LOGGER
+from moefed.cohort import Statistic, report_statistics
 from moefed.errors import InvalidInputError, MoefedError
 from moefed.layout import Layout
 from moefed.metrics import Evaluation, convert_metrics
@@ -249,6 +250,25 @@ class Site:
             cause = "it is too old" if status == Status.REFUSED else f"record_count {record_count} is below min_records"
             LOGGER.warning("the metrics of version %d are %s: %s", version, status, cause)
         return status
+
+    def report_statistics(
+        self,
+        patients: Mapping[Any, Any],
+        statistics: Mapping[str, Statistic],
+        *,
+        budget_share: float = 0.005,
+        release_seconds: float | None = None,
+    ) -> dict[str, dict[str, float]]:
+        """Report and return noisy statistics of the cohort. A name with one definition is computed once in a study.
+
+        Args:
+            patients: Maps each patient's identifier to all of that patient's records, which it may load lazily.
+            budget_share: What each new statistic costs a patient, as a share of the kit's or the approval's budget.
+            release_seconds: In differential mode, new results are sent after this time, so that the time of reading
+                the patients does not show. By default a tenth of a round.
+        """
+        check_positive("release_seconds", release_seconds)
+        return report_statistics(self._native_site, patients, statistics, budget_share, release_seconds)
 
     def list_metrics(self, from_version: int = 0) -> list[Evaluation]:
         """Return the means over all sites and this site's own values, by version."""

@@ -60,6 +60,19 @@ def encode_identifier(identifier: Any) -> bytes:
     return identifier if isinstance(identifier, bytes) else str(identifier).encode(errors="surrogatepass")
 
 
+def index_patients(patients: Mapping[Any, Any]) -> dict[bytes, Any]:
+    """Return the keys of `patients`, by the identifier of their budget."""
+    if not isinstance(patients, Mapping):
+        raise InvalidInputError(
+            f"patients has type {type(patients).__name__}, expected a mapping from each patient's identifier to all of "
+            "that patient's records"
+        )
+    keys = list(patients)
+    if len(index := {encode_identifier(key): key for key in keys}) < len(keys):
+        raise InvalidInputError('patients has two keys for one identifier, such as 7 and "7"; join their records')
+    return index
+
+
 def _hash_identifier(identifier: Any) -> int:
     return int.from_bytes(hashlib.blake2b(encode_identifier(identifier), digest_size=KEY_BITS // 8).digest())
 

@@ -10,7 +10,9 @@ mod exit;
 mod export;
 mod logging;
 mod model_file;
+mod report;
 mod shutdown;
+mod tracking;
 mod training_config;
 
 use std::io::stderr;

@@ -31,14 +31,14 @@ pub use options::{ClientOptions, Event, Observer, STUDY_VARIABLE};
 pub use package_client::PackageClient;
 pub use privacy::{
     BudgetReply, BudgetRequest, BudgetService, BudgetState, BudgetSummary, Charge, ChargeCommit, ChargeKind,
-    ChargeTerms, ExpertSummary, Floors, LocalBudget, LogEntry, NoisySumBuilder, PrivacyLog, PrivacyLogEntry,
-    PrivacyLogSummary, PrivacySettings, RecordCount, RecordCounts, Release, ReportLogEntry, Withheld,
+    ChargeTerms, ChargedStatistics, ExpertSummary, Floors, LocalBudget, LogEntry, NoisySumBuilder, PrivacyLog,
+    PrivacyLogEntry, PrivacyLogSummary, PrivacySettings, RecordCount, RecordCounts, Release, ReportLogEntry, Withheld,
     check_exact_release, compute_max_norm, exclude_patients, read_budget_summary, read_max_epsilon, read_privacy_log,
 };
 pub use receipts::ListedReceipt;
 pub use site::{
     AddressCheck, CheckReport, CheckStage, LinkCheck, PreparedSubmission, RETAINED_BASE_COUNT, ScreenedInput, Site,
-    SubmissionInput, SyncOutcome, check_site, fetch_receipts, load_site_config, read_receipts,
+    StatisticDefinitions, SubmissionInput, SyncOutcome, check_site, fetch_receipts, load_site_config, read_receipts,
 };
 pub use stripe_io::{StripeSink, StripeSource};
 pub use weights::list_model_stripes;

@@ -81,6 +81,10 @@ impl MetricReport {
         Self { version, record_count: 1, metrics, statistics, ..Self::default() }
     }
 
+    pub fn has_cohort_statistics(&self) -> bool {
+        self.statistics.values().any(|statistic| statistic.definition.is_cohort_statistic())
+    }
+
     pub fn iterate_values(&self) -> impl Iterator<Item = (&String, MetricValue)> {
         self.metrics.iter().map(|(name, &value)| {
             let deviation = self.deviations.get(name).copied();

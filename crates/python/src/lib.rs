@@ -13,6 +13,7 @@ mod log;
 mod privacy;
 mod private_step;
 mod site;
+mod statistics;
 mod task;
 
 /// glibc returns each stripe's buffers to the kernel, and their page faults took a quarter of a submission's CPU time.
@@ -34,6 +35,8 @@ mod _native {
     };
     #[pymodule_export]
     use crate::site::{Site, Submission};
+    #[pymodule_export]
+    use crate::statistics::{count_sums, encode_scores, list_statistic_rows};
     #[pymodule_export]
     use crate::task::Task;
 }

@@ -21,6 +21,7 @@ use crate::input::{Input, InputArgument};
 use crate::layout::describe_layout;
 use crate::log::ClientLog;
 use crate::private_step::Charge;
+use crate::statistics::parse_statistics;
 use crate::task::{Call, OwnerProcess, Task};
 
 /// The async workers only move bytes; encoding and file access run on the blocking pool.
@@ -85,6 +86,19 @@ impl Site {
 
     fn fetch_layout(&self, py: Python<'_>) -> PyResult<Arc<ModelLayout>> {
         self.start_call(|site| async move { site.get_layout().await })?.wait(py)
+    }
+
+    /// Reads the kit again, so that a lowered budget applies without a restart.
+    fn reload_budget(&self, py: Python<'_>) -> PyResult<()> {
+        let config_path = self.config_path.clone();
+        let call = self.start_call(|site| async move {
+            if config_path.is_file() {
+                site.lower_budget(&load_site_config(&config_path)?.privacy).await
+            } else {
+                Ok(())
+            }
+        });
+        call?.wait(py)
     }
 
     fn get_client(&self) -> PyResult<moefed_client::Site> {
@@ -314,17 +328,54 @@ impl Site {
         self.start_call(|site| async move { site.require_witness().await })?.wait(py)
     }
 
-    /// Reads the kit again, so that a lowered budget applies without a restart.
     fn plan_charge(&self, py: Python<'_>, terms: &str, identifiers: Vec<Vec<u8>>) -> PyResult<Option<Charge>> {
         let terms = serde_json::from_str(terms).map_err(|error| InvalidInputError::new_err(error.to_string()))?;
-        let config_path = self.config_path.clone();
+        self.reload_budget(py)?;
+        Ok(self
+            .start_call(|site| async move { site.plan_charge(terms, identifiers).await })?
+            .wait(py)?
+            .map(Charge::new))
+    }
+
+    /// Also returns the round's duration in seconds.
+    fn list_uncharged_statistics(&self, py: Python<'_>, definitions: &str) -> PyResult<(Vec<String>, f64)> {
+        let definitions = parse_statistics(definitions)?;
         let call = self.start_call(|site| async move {
-            if config_path.is_file() {
-                site.lower_budget(&load_site_config(&config_path)?.privacy).await?;
-            }
-            site.plan_charge(terms, identifiers).await
+            let names = site.list_uncharged_statistics(&definitions).await?;
+            Ok((names, site.get_last_round().map(|round| round.get_duration()).unwrap_or_default().as_secs_f64()))
         });
+        call?.wait(py)
+    }
+
+    fn plan_statistics(
+        &self,
+        py: Python<'_>,
+        budget_share: f64,
+        statistic_count: u32,
+        identifiers: Vec<Vec<u8>>,
+    ) -> PyResult<Option<Charge>> {
+        self.reload_budget(py)?;
+        let call = self
+            .start_call(|site| async move { site.plan_statistics(budget_share, statistic_count, identifiers).await });
         Ok(call?.wait(py)?.map(Charge::new))
+    }
+
+    fn charge_statistics(
+        &self,
+        py: Python<'_>,
+        charge: &Charge,
+        definitions: &str,
+        values: BTreeMap<String, Vec<f64>>,
+    ) -> PyResult<()> {
+        let (definitions, charge) = (parse_statistics(definitions)?, charge.take_charge()?);
+        self.start_call(|site| async move { site.charge_statistics(charge, &definitions, values).await })?.wait(py)
+    }
+
+    /// Returns the rows of each statistic.
+    fn send_statistics(&self, py: Python<'_>, definitions: &str) -> PyResult<String> {
+        let definitions = parse_statistics(definitions)?;
+        let statistics = self.start_call(|site| async move { site.send_statistics(&definitions).await })?.wait(py)?;
+        Ok(encode_json(BTreeMap::from_iter(statistics.iter().map(|(name, statistic)| (name, statistic.list_rows())))))
     }
 
     fn hold_charges(&self, py: Python<'_>) -> PyResult<()> {

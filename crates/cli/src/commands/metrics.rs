@@ -5,14 +5,19 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use moefed_protocol::Version;
 use moefed_protocol::evaluation::{EvaluationPage, EvaluationQuery, MetricMean};
+use moefed_protocol::statistics::Estimate;
 
+use super::statistics::format_estimate;
 use crate::admin_options::AdminOptions;
 use crate::context::Context;
 use crate::exit::{ExitStatus, create_error};
+use crate::tracking::TrackingOptions;
 
 /// Show the metrics that sites reported: each version's mean, weighted by records
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  moefed metrics --version 5 --config admin.toml")]
+#[command(after_help = "Examples:
+  moefed metrics --version 5 --config admin.toml
+  moefed metrics --follow --tensorboard runs --mlflow http://localhost:5000")]
 pub struct MetricsCommand {
     #[command(flatten)]
     admin: AdminOptions,
@@ -34,15 +39,18 @@ pub struct MetricsCommand {
     /// Show one row for each site and metric: its first, lowest, highest and last value, beside the mean
     #[arg(long, conflicts_with_all = ["json", "csv", "version"])]
     by_site: bool,
+    #[command(flatten)]
+    tracking: TrackingOptions,
 }
 
 impl MetricsCommand {
     pub async fn run(self, context: &Context) -> Result<ExitStatus> {
-        let Self { admin, version, from_version, to_version, site, csv, by_site } = self;
+        let Self { admin, version, from_version, to_version, site, csv, by_site, tracking } = self;
         if let Some((from, to)) = from_version.zip(to_version).filter(|(from, to)| from > to) {
             return Err(create_error(ExitStatus::BadInput, format!("--from-version {from} exceeds --to-version {to}")));
         }
-        let all_sites = site.is_none() && (version.is_some() || csv || by_site || context.json);
+        let all_sites =
+            site.is_none() && !tracking.is_active() && (version.is_some() || csv || by_site || context.json);
         let query = EvaluationQuery {
             from_version: version.or(from_version),
             to_version: version.or(to_version),
@@ -50,6 +58,10 @@ impl MetricsCommand {
             all_sites,
             statistics: false,
         };
+        if tracking.is_active() {
+            let copy_metrics = async |client| tracking.copy_metrics(&client, &query).await;
+            return admin.read_with_either_role(context, copy_metrics).await.map(|()| ExitStatus::Success);
+        }
         let page =
             admin.read_with_either_role(context, async |client| client.list_evaluations(query.clone()).await).await?;
         context.print_result(&page, || match (csv, by_site) {
@@ -92,7 +104,9 @@ pub fn format_table(page: &EvaluationPage) -> String {
     }
     let rows = iterate_rows(page).map(|(version, site, name, value)| {
         let (site, records) = (site.unwrap_or("(mean)").to_owned(), value.record_count.to_string());
-        [version.to_string(), site, name.clone(), format_value(value.mean), records, value.site_count.to_string()]
+        let estimate = value.deviation.map(|standard_error| Estimate { value: value.mean, standard_error });
+        let text = estimate.map_or(format_value(value.mean), format_estimate);
+        [version.to_string(), site, name.clone(), text, records, value.site_count.to_string()]
     });
     let mut text = crate::describe::format_table(["VERSION", "SITE", "METRIC", "VALUE", "RECORDS", "SITES"], rows);
     if let Some(best) = &page.best {

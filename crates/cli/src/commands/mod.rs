@@ -25,12 +25,14 @@ mod settings;
 mod simulate;
 mod site;
 mod sites;
+mod statistics;
 mod status;
 mod study;
 
 use anyhow::Result;
 use moefed_platform::process::get_core_count;
 
+pub use self::model::VersionSelector;
 use crate::context::Context;
 use crate::exit::{ExitStatus, create_error};
 
@@ -67,6 +69,7 @@ pub enum Command {
     #[command(subcommand)]
     Model(model::ModelCommand),
     Metrics(metrics::MetricsCommand),
+    Statistics(statistics::StatisticsCommand),
     /// Reserve experts for some sites, and release them
     #[command(subcommand)]
     Experts(experts::ExpertsCommand),
@@ -107,6 +110,7 @@ impl Command {
             Self::Sites(command) => block_on_command(context, command.run(context)),
             Self::Model(command) => block_on_command(context, command.run(context)),
             Self::Metrics(command) => block_on_command(context, command.run(context)),
+            Self::Statistics(command) => block_on_command(context, command.run(context)),
             Self::Experts(command) => block_on_command(context, command.run(context)),
             Self::Audit(command) => block_on_command(context, command.run(context)),
             Self::Account(command) => block_on_command(context, command.run(context)),

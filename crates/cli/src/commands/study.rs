@@ -44,6 +44,7 @@ pub enum StudyCommand {
     Restore(StudyRestoreCommand),
     Delete(DeleteCommand),
     Start(StartCommand),
+    Report(crate::report::study::ReportCommand),
 }
 
 /// Replace the default study: create the cluster again on emptied nodes, with the accounts of a finished study
@@ -98,6 +99,7 @@ impl StudyCommand {
             Self::Restore(command) => command.run(context).await?,
             Self::Delete(command) => command.run(context).await?,
             Self::Start(command) => command.run(context).await?,
+            Self::Report(command) => return command.run(context).await,
             Self::Finish(admin) => {
                 let version = admin.connect_for_change(context)?.finish_study().await?;
                 context.print_result(&json!({"version": version}), || {

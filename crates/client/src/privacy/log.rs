@@ -148,6 +148,22 @@ pub struct ReportLogEntry {
     pub is_sent: bool,
 }
 
+impl ReportLogEntry {
+    pub(super) fn for_charged_report(report: MetricReport, max_epsilon: Option<f64>) -> Self {
+        Self {
+            unix_ms: get_unix_millis(),
+            format: LOG_FORMAT,
+            study: String::new(),
+            mode: None,
+            max_epsilon,
+            report,
+            routing: Vec::new(),
+            min_records: 0,
+            is_sent: true,
+        }
+    }
+}
+
 /// Entries of releases up to 0.3.1 name no study.
 fn get_default_study() -> String {
     DEFAULT_STUDY_NAME.into()

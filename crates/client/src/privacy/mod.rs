@@ -15,6 +15,7 @@ mod mode;
 mod noise;
 mod noisy_sum;
 pub(crate) mod router_rows;
+mod statistics;
 
 pub use self::budgets::{
     BudgetReply, BudgetRequest, BudgetService, BudgetState, BudgetSummary, Charge, ChargeCommit, LocalBudget, Release,
@@ -28,3 +29,5 @@ pub use self::log::{
 };
 pub use self::mode::{PrivacySettings, check_exact_release};
 pub use self::noisy_sum::{NoisySumBuilder, compute_max_norm};
+pub use self::statistics::ChargedStatistics;
+pub(crate) use self::statistics::sum_values;

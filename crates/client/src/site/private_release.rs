@@ -47,7 +47,12 @@ impl Site {
         self.submitter.budget.execute(BudgetRequest::ReleaseCharges).await
     }
 
-    async fn commit_charge(&self, charge: Charge, release: Release, log_entry: Option<PrivacyLogEntry>) -> Result<()> {
+    pub(super) async fn commit_charge(
+        &self,
+        charge: Charge,
+        release: Release,
+        log_entry: Option<PrivacyLogEntry>,
+    ) -> Result<()> {
         self.submitter
             .budget
             .execute(BudgetRequest::CommitCharge(charge.create_commit(release, log_entry).into()))

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use moefed_platform::{FileSystem, OpenMode};
 use moefed_protocol::config::SiteConfig;
 use moefed_protocol::timeline::is_in_model;
-use moefed_protocol::{Hash, Receipt, SubmissionId, TimelineId, Verdict, Version};
+use moefed_protocol::{Ancestry, Hash, Receipt, SubmissionId, TimelineId, Verdict, Version};
 use moefed_record::encode_message;
 use serde::{Deserialize, Serialize};
 
@@ -268,10 +268,10 @@ pub fn read_receipts(config: &SiteConfig, file_system: Arc<dyn FileSystem>) -> R
 }
 
 /// Returns all the site's receipts from the cluster, by base version. It does not use the state directory.
-pub async fn fetch_receipts(config: &SiteConfig, options: ClientOptions) -> Result<Vec<ListedReceipt>> {
+pub async fn fetch_receipts(config: &SiteConfig, options: ClientOptions) -> Result<(Vec<ListedReceipt>, Ancestry)> {
     let transport = create_transport(&config.connection, None)?;
     let connection = Connection::open_for_site(config, options, transport)?;
     let receipts = fetch_receipt_pages(&connection, "/v1/receipts", None, None).await?;
     let ancestry = connection.poll_round(None).await?.get_ancestry();
-    Ok(receipts.into_iter().map(|receipt| ListedReceipt::new(receipt, &ancestry)).collect())
+    Ok((receipts.into_iter().map(|receipt| ListedReceipt::new(receipt, &ancestry)).collect(), ancestry))
 }

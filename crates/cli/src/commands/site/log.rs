@@ -106,7 +106,14 @@ fn describe_report(
     let (version, record_count) = (report.version, report.record_count);
     let protection = max_epsilon.map_or(format!("floor of {min_records}"), describe_noise);
     let mut text = format!("{time}, metrics of version {version}: {record_count} records ({protection})");
-    text.extend(report.metrics.iter().map(|(name, value)| format!("\n  {action:10}{name} = {value:?}")));
+    if report.has_cohort_statistics() {
+        text = format!("{time}, cohort statistics ({protection})");
+    } else {
+        text.extend(report.metrics.iter().map(|(name, value)| format!("\n  {action:10}{name} = {value:?}")));
+    }
+    text.extend(
+        report.statistics.iter().map(|(name, it)| format!("\n  {action:10}{name}: noisy sums {:.1?}", it.sums)),
+    );
     text
 }
 

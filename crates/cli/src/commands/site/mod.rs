@@ -26,6 +26,8 @@ use self::progress::ProgressObserver;
 use crate::context::Context;
 use crate::describe::format_receipts;
 use crate::exit::ExitStatus;
+use crate::report::OutputOptions;
+use crate::report::site::write_site_report;
 
 #[derive(clap::Subcommand)]
 pub enum SiteCommand {
@@ -45,6 +47,16 @@ pub enum SiteCommand {
     /// Show what left this site in each round, in all studies or that of --study, and what the privacy floors withheld; needs no network
     #[command(after_help = "Example:\n  moefed site log --config site.toml")]
     Log(SiteConfigOption),
+    /// Write the site's report for a privacy officer: budget, approvals, releases, and a comparison with the ledger
+    ///
+    /// The exit status is 1 if the site's records differ from the ledger's, and 4 if the cluster does not answer.
+    #[command(after_help = "Example:\n  moefed site report --output report.html --config site.toml")]
+    Report {
+        #[command(flatten)]
+        site: SiteConfigOption,
+        #[command(flatten)]
+        output: OutputOptions,
+    },
     Check(check::CheckCommand),
     Exclude(exclude::ExcludeCommand),
     Review(approve::ReviewCommand),
@@ -66,6 +78,7 @@ impl SiteCommand {
             Self::Receipts { site, all } => print_receipts(context, &site, all).await,
             Self::Log(option) => log::print_log(context, &option),
             Self::Exclude(command) => command.run(context).await,
+            Self::Report { site, output } => write_site_report(context, load_site_config(&site.config)?, &output).await,
             Self::Check(command) => command.run(context).await,
             Self::Review(command) => command.run(context).await,
             Self::Approve(command) => command.run(context).await,
@@ -126,7 +139,7 @@ fn create_client_options(context: &Context) -> ClientOptions {
 async fn print_receipts(context: &Context, option: &SiteConfigOption, lists_all: bool) -> Result<ExitStatus> {
     let config = load_site_config(&option.config)?;
     let receipts = match lists_all {
-        true => fetch_receipts(&config, create_client_options(context)).await?,
+        true => fetch_receipts(&config, create_client_options(context)).await?.0,
         false => read_receipts(&config, Arc::new(OsFileSystem))?,
     };
     if !lists_all && receipts.len() >= RETAINED_BASE_COUNT {

@@ -17,7 +17,7 @@ use super::reservation::Reservation;
 use super::service::BudgetState;
 use crate::privacy::accountant::{Cost, compute_budget, convert_to_epsilon};
 use crate::privacy::campaign::{ChargeKind, ChargeTerms, MAX_FIRST_STEP_FACTOR, advance_campaign};
-use crate::privacy::log::{LOG_FORMAT, LogEntry, ReportLogEntry, append_entry, has_sent_report};
+use crate::privacy::log::{LogEntry, ReportLogEntry, append_entry, has_sent_report};
 use crate::{ClientError, Result};
 
 /// A failed step plans an evaluation in its place, so a plan outlives the next one.
@@ -125,6 +125,8 @@ impl StudyAccount {
                 .collect(),
             charged_reports: if charged.root_id == latest.root_id { charged.reports.clone() } else { Vec::new() },
             latest_reports: latest.reports.clone(),
+            charged_statistics: charged.statistics.clone(),
+            is_holding: self.is_holding,
             is_witnessed: self.is_witnessed(),
         }
     }
@@ -307,6 +309,12 @@ impl StudyAccount {
             check_reports(if study.root_id == charge.campaign.root_id { &study.reports } else { &[] }, reports)?;
         }
         let (max_epsilon, increase) = (Some(charge.compute_max_epsilon()), charge.joint_bound.increase);
+        if let Release::Statistics(added) = &commit.release {
+            study.statistics.check_addition(added)?;
+            let create_entry =
+                |report: &MetricReport| ReportLogEntry::for_charged_report(report.clone(), max_epsilon).into();
+            self.held_log_entries.extend(added.reports.iter().map(create_entry));
+        }
         study.add_charge(patients, charge, commit.release);
         allowance.record.joint_bound.iter_mut().for_each(|bound| bound.spent_cost += increase);
         let joint_increase = increase + allowance.held_charges.map_or(0, |held| held.joint_increase);
@@ -409,17 +417,7 @@ impl StudyAccount {
         let reports = self.record.studies.get(&self.study).filter(|_| !self.has_logged_reports).map(|it| &it.reports);
         for report in reports.into_iter().flatten() {
             if !directory.access_log(|file_system, path| has_sent_report(file_system, path, &self.study, report))? {
-                let entry = ReportLogEntry {
-                    unix_ms: get_unix_millis(),
-                    format: LOG_FORMAT,
-                    study: String::new(),
-                    mode: None,
-                    max_epsilon: Some(self.compute_max_epsilon()),
-                    report: report.clone(),
-                    routing: Vec::new(),
-                    min_records: 0,
-                    is_sent: true,
-                };
+                let entry = ReportLogEntry::for_charged_report(report.clone(), Some(self.compute_max_epsilon()));
                 self.write_log_entry(directory, LogEntry::Report(entry))?;
             }
         }

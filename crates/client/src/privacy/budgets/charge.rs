@@ -8,6 +8,7 @@ use crate::privacy::accountant::{Cost, convert_to_epsilon};
 use crate::privacy::campaign::{CAMPAIGN_STEP_COUNT, Campaign, ChargeKind, MAX_FIRST_STEP_FACTOR};
 use crate::privacy::log::PrivacyLogEntry;
 use crate::privacy::noisy_sum::{NoisySumBuilder, compute_max_norm};
+use crate::privacy::statistics::ChargedStatistics;
 use crate::{ClientError, Result};
 
 /// What a charge pays for.
@@ -16,6 +17,7 @@ pub enum Release {
     Submission(SubmissionId),
     /// All have the same version.
     Reports(Vec<MetricReport>),
+    Statistics(ChargedStatistics),
     /// Only the decision not to take part.
     Absence,
 }

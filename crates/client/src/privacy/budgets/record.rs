@@ -14,6 +14,7 @@ use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 
 use super::charge::{Charge, Release};
+use crate::privacy::ChargedStatistics;
 use crate::privacy::accountant::Cost;
 use crate::privacy::campaign::{Campaign, ChargeKind};
 
@@ -38,6 +39,8 @@ pub(super) struct StudyRecord {
     /// See [`super::BudgetState::root_id`].
     #[serde(default)]
     pub root_id: Option<TimelineId>,
+    #[serde(default)]
+    pub statistics: ChargedStatistics,
 }
 
 impl StudyRecord {
@@ -65,6 +68,7 @@ impl StudyRecord {
                 self.reports.retain(|other| reports.iter().all(|report| other.version == report.version));
                 self.reports.extend(reports);
             }
+            Release::Statistics(added) => self.statistics.add_reports(added),
             Release::Absence => {}
         }
     }
@@ -116,6 +120,8 @@ struct SingleStudyRecord<'a> {
     campaign: &'a Option<Campaign>,
     submissions: &'a [SubmissionId],
     reports: &'a [MetricReport],
+    /// An earlier release drops them, which costs another charge and refunds none.
+    statistics: &'a ChargedStatistics,
 }
 
 impl BudgetRecord {
@@ -133,8 +139,15 @@ impl BudgetRecord {
             return encode_record(SHARED_FORMAT, self);
         }
         let (key_hash, Head { charge_count, charge_id }) = (self.key_hash, self.head);
-        let StudyRecord { ref spent_costs, max_spent_cost, ref campaign, ref submissions, ref reports, root_id: _ } =
-            self.get_study(DEFAULT_STUDY_NAME);
+        let StudyRecord {
+            ref spent_costs,
+            max_spent_cost,
+            ref campaign,
+            ref submissions,
+            ref reports,
+            ref statistics,
+            root_id: _,
+        } = self.get_study(DEFAULT_STUDY_NAME);
         let record = SingleStudyRecord {
             key_hash,
             charge_count,
@@ -144,6 +157,7 @@ impl BudgetRecord {
             campaign,
             submissions,
             reports,
+            statistics,
         };
         encode_record(SINGLE_STUDY_FORMAT, &record)
     }

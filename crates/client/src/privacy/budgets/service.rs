@@ -9,7 +9,7 @@ use moefed_protocol::{SubmissionId, TimelineId};
 use serde::{Deserialize, Serialize};
 
 use super::charge::{Charge, ChargeCommit};
-use crate::privacy::{ChargeTerms, LogEntry};
+use crate::privacy::{ChargeTerms, ChargedStatistics, LogEntry};
 use crate::{ClientError, Result};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -64,6 +64,8 @@ pub struct BudgetState {
     pub charged_reports: Vec<MetricReport>,
     /// The same after the release of the held charges.
     pub latest_reports: Vec<MetricReport>,
+    pub charged_statistics: ChargedStatistics,
+    pub is_holding: bool,
     /// Whether the charged results may be sent.
     pub is_witnessed: bool,
 }

@@ -6,13 +6,14 @@ import math
 import re
 from collections.abc import Iterable, Mapping
 from functools import partial
-from typing import TypeAlias
+from typing import Any, TypeAlias
 
 import numpy as np
 import torch
 
 from moefed import _native
 from moefed._state_files import LOGGER, read_record, write_record
+from moefed.cohort import Scores
 from moefed.errors import InvalidInputError
 from moefed.site import Site
 from moefed.torch.loop.private.bounded_sum import BoundedSum, SumSpec
@@ -23,14 +24,18 @@ from moefed.torch.loop.private.passes import PatientPasses
 from moefed.torch.loop.private.release import ReleaseSchedule
 from moefed.torch.loop.private.update import StepSettings
 
-Bounds: TypeAlias = Mapping[str, tuple[float, float]]
+Bounds: TypeAlias = Mapping[str, tuple[float, float] | Scores]
+Ranges: TypeAlias = Mapping[str, tuple[float, float]]
 NoisyMeans: TypeAlias = dict[str, tuple[float, float]]
 """By metric, a mean and the standard deviation of its noise, which follows from the noisy sums alone."""
 
 COUNT_SHARE = 0.2
 COST_HISTOGRAM_SHARE = 0.15
-COST_LEVELS = 0.99 * 0.5 ** np.arange(12)
-"""Fractions of the greatest cost. Each default campaign moves a patient down by one level."""
+COST_LEVELS = -np.sort(-np.append(0.99 * 0.5 ** np.arange(12), [0.88, 0.44]))
+"""Fractions of the greatest cost. Each default campaign halves a patient's cost, and statistics lower it a little."""
+SCORE_SHARES = 0.5, 0.8
+"""The share of the histograms of scores, with and without other metrics. The means also detect failed passes."""
+SCORE_METRICS = "auroc", "sensitivity", "specificity", "calibration_error"
 MIN_COST_SHARE = 0.02
 """A patient with a lower share of the greatest cost counts as exhausted."""
 MIN_COUNT_DEVIATIONS = 4.0
@@ -44,26 +49,33 @@ MAX_METRIC_COUNT = 64
 METRIC_NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_./@-]{0,63}")
 
 
-def check_bounds(bounds: Bounds) -> dict[str, tuple[float, float]]:
+def expand_bounds(bounds: Bounds) -> tuple[Bounds, MetricMeasurement]:
+    """Return the bounds of every reported metric, and their measurement."""
     try:
-        ranges = {name: (float(low), float(high)) for name, (low, high) in bounds.items()}
+        scores = {name: it for name, it in bounds.items() if isinstance(it, Scores)}
+        pairs = {name: it for name, it in bounds.items() if not isinstance(it, Scores)}
+        pairs |= {f"{name}/brier": (0, 1) for name in scores}
+        ranges = {name: (float(low), float(high)) for name, (low, high) in pairs.items()}
     except (AttributeError, TypeError, ValueError):
         ranges = {}
     if not ranges or not all(-1e100 < low < high < 1e100 for low, high in ranges.values()):
         raise InvalidInputError(f"bounds is {bounds!r:.80}, expected a finite (low, high) for each metric's name")
-    for name in ranges:
+    expanded = ranges | {f"{name}/{metric}": it for name, it in scores.items() for metric in SCORE_METRICS}
+    if len(expanded) < len(bounds) + len(SCORE_METRICS) * len(scores):
+        raise InvalidInputError(f"bounds has a name that is also that of a metric of the Scores {list(scores)}")
+    for name in expanded:
         if not METRIC_NAME_PATTERN.fullmatch(name if isinstance(name, str) else str(name)):
             raise InvalidInputError(
                 f'metric name {name!r:.80} must have 1 to 64 characters from A-Z, a-z, 0-9 and "-_./@", and begin with '
                 "a letter or digit"
             )
-    return ranges
+    return expanded, MetricMeasurement(ranges, scores)
 
 
 def evaluate_version(
     site: Site, version: int, schedule: ReleaseSchedule, charges: RoundCharges, passes: PatientPasses, bounds: Bounds
 ) -> dict[str, float] | None:
-    bounds = check_bounds(bounds)
+    bounds, measurement = expand_bounds(bounds)
     inputs = EvaluationInputs(site, charges, version, bounds, passes.keys)
     if (means := inputs.find_charged_means()) is None:
         inputs.check_metric_count()
@@ -79,10 +91,9 @@ def evaluate_version(
             return None
         charge_failure = partial(site._native_site.charge_absence, charge)
         with charges.handle_failures(f"evaluate_patients for {sorted(bounds)}", charge_failure):
-            groups = measure_means(passes, charge, bounds)
-        means = {name: mean for group in groups.values() for name, (mean, _) in group.items()}
+            reports = [{"version": version, **fields} for fields in measure_reports(passes, charge, measurement)]
+        means = {name: float(mean) for report in reports for name, mean in report["metrics"].items()}
         if means:
-            reports = [_build_report(version, patient_count, group) for patient_count, group in groups.items()]
             site._native_site.charge_report(charge, json.dumps(reports))
         else:
             site._native_site.charge_absence(charge)
@@ -101,27 +112,47 @@ def evaluate_version(
     return {name: means.get(name, math.nan) for name in bounds} if means else None
 
 
-def _build_report(version: int, patient_count: int, group: NoisyMeans) -> dict[str, object]:
+def _build_report(patient_count: int, group: NoisyMeans, histograms: Mapping[str, Any]) -> dict[str, Any]:
+    """A histogram of scores goes with its Brier score, and is withheld with it."""
+    statistics = {}
+    for name in (name for name in histograms if f"{name}/brier" in group):
+        statistics[f"{name}/auroc"] = histograms[name]
+        rows = json.loads(_native.list_statistic_rows(json.dumps(histograms[name])))
+        group = group | {f"{name}/{row['label']}": (row["value"], row["standard_error"]) for row in rows}
     metrics, deviations = ({name: pair[index] for name, pair in group.items()} for index in (0, 1))
-    return {"version": version, "record_count": patient_count, "metrics": metrics, "deviations": deviations}
+    return {"record_count": patient_count, "metrics": metrics, "deviations": deviations, "statistics": statistics}
 
 
-def measure_means(passes: PatientPasses, charge: _native.Charge, bounds: Bounds) -> dict[int, NoisyMeans]:
-    """Return the means by their number of patients, without those that would be only noise."""
+def measure_reports(
+    passes: PatientPasses, charge: _native.Charge, measurement: MetricMeasurement
+) -> list[dict[str, Any]]:
+    """Return a report for each number of patients, without the metrics that would be only noise."""
+    bounds, scores = measurement.bounds, measurement.scores
     min_cost, max_cost = charge.get_cost_range()
     have_equal_costs = min_cost >= COST_LEVELS[0] * max_cost
     common_cost, share = (max_cost, 1.0) if have_equal_costs else (_find_common_cost(charge), 1 - COST_HISTOGRAM_SHARE)
+    score_share = share * SCORE_SHARES[len(bounds) == len(scores)] if scores else 0
     specs = {
-        "patients": SumSpec(len(bounds) + 1, share * COUNT_SHARE),
-        "metrics": SumSpec(2 * len(bounds) + 1, share * (1 - COUNT_SHARE)),
+        "patients": SumSpec(len(bounds) + 1, (share - score_share) * COUNT_SHARE),
+        "metrics": SumSpec(2 * len(bounds) + 1, (share - score_share) * (1 - COUNT_SHARE)),
+        **{f"scores/{name}": SumSpec(it._count_sums(), score_share / len(scores)) for name, it in scores.items()},
     }
-    sums = passes.compute_noisy_sums(charge, MetricMeasurement(bounds), specs, common_cost)
+    sums, weight = passes.compute_noisy_sums(charge, measurement, specs, common_cost), math.sqrt(common_cost / max_cost)
     have_budgets = charge.is_first_campaign and min_cost >= MIN_COST_SHARE * max_cost
-    return compute_means(sums, bounds, math.sqrt(common_cost / max_cost), have_budgets=have_budgets)
+    histograms = {}
+    for name, it in scores.items():
+        values, deviation = sums[f"scores/{name}"]
+        histograms[name] = {
+            "definition": it._define(),
+            "sums": (values / weight).tolist(),
+            "deviation": deviation / weight,
+        }
+    groups = compute_means(sums, bounds, weight, have_budgets=have_budgets)
+    return [_build_report(patient_count, group, histograms) for patient_count, group in groups.items()]
 
 
 def compute_means(
-    sums: Mapping[str, NoisySum], bounds: Bounds, patient_weight: float, *, have_budgets: bool
+    sums: Mapping[str, NoisySum], bounds: Ranges, patient_weight: float, *, have_budgets: bool
 ) -> dict[int, NoisyMeans]:
     """A patient's vectors have at most the norm `patient_weight`. With `have_budgets`, no patient is exhausted."""
     measurement, (count_values, count_deviation) = MetricMeasurement(bounds), sums["patients"]

@@ -14,6 +14,7 @@ from torch import Tensor
 from torch.nn import Module
 
 from moefed._state_files import LOGGER
+from moefed.cohort import Scores
 from moefed.errors import InvalidInputError
 from moefed.metrics import convert_metrics
 from moefed.torch import _compat
@@ -142,6 +143,8 @@ class GradientMeasurement:
 class MetricMeasurement:
     is_training: ClassVar[bool] = False
     bounds: Mapping[str, tuple[float, float]]
+    scores: Mapping[str, Scores] = field(default_factory=dict)
+    """Each has the sum scores/NAME, and the metric NAME/brier in `bounds`."""
 
     def observe_model(self, model: WorkerModel, stack: ExitStack) -> MeasurePatient:
         stack.enter_context(torch.no_grad())
@@ -149,7 +152,11 @@ class MetricMeasurement:
         nan_counts = np.zeros(len(lows), int)
 
         def measure_metrics(compute_metrics: Callable[[], Any]) -> Vectors:
-            if (metrics := convert_metrics(compute_metrics())).keys() != self.bounds.keys():
+            results, vectors = compute_metrics(), Vectors()
+            for name, scores in self.scores.items():
+                vector, brier_score = scores._encode_records((results := dict(results)).pop(name, None))
+                vectors[f"scores/{name}"], results[f"{name}/brier"] = [(0, vector)], brier_score
+            if (metrics := convert_metrics(results)).keys() != self.bounds.keys():
                 raise InvalidInputError(f"compute_metrics returned {list(metrics)}, but bounds has {list(self.bounds)}")
             values = np.array([metrics[name] for name in self.bounds]).clip(lows, highs)
             centered_values = np.nan_to_num(2 * (values - lows) / (highs - lows) - 1) / np.sqrt(len(values))
@@ -158,7 +165,7 @@ class MetricMeasurement:
             is_marked = np.append(is_nan, not is_nan.any())
             marks = is_marked * math.sqrt(max(0, 1 - centered_values @ centered_values) / is_marked.sum())
             vector = np.concatenate([centered_values, marks]).astype(np.float32)
-            return {"patients": [(0, self.encode_counts(is_nan))], "metrics": [(0, vector)]}
+            return vectors | {"patients": [(0, self.encode_counts(is_nan))], "metrics": [(0, vector)]}
 
         @stack.callback
         def log_nan_counts() -> None:

@@ -27,7 +27,7 @@ from moefed.torch.loop.private.measurements import Measurement
 from moefed.torch.loop.private.object_state import ParameterWriteError
 from moefed.torch.loop.private.worker import Worker, WorkerExitError, encode_function
 from moefed.torch.loop.private.worker_passes import PassRequest, Patient, check_callback, sum_patients
-from moefed.usage import encode_identifier
+from moefed.usage import index_patients
 
 FAILURE_SUM_NAMES = frozenset({"routing", "metrics"})
 """Every pass has one of these sums. A failed pass adds nothing else, so one more element counts those at no cost."""
@@ -53,20 +53,12 @@ class PatientPasses:
         timeout_seconds: float,
         is_differential: bool,
     ) -> None:
-        if not isinstance(patients, Mapping):
-            raise InvalidInputError(
-                f"patients has type {type(patients).__name__}, expected a mapping from each patient's identifier to "
-                "all of that patient's records"
-            )
         self.worker, self.patients = worker, patients
         self._timeout_seconds, self._is_differential = timeout_seconds, is_differential
         self._callback_name, self._callback = callback_name, encode_function(callback_name, callback)
         worker.call(check_callback, callback_name, self._callback)
-        keys = list(patients)
-        self.keys = {encode_identifier(key): key for key in keys}
+        self.keys = index_patients(patients)
         """The keys of `patients`, by the identifier of their budget."""
-        if len(self.keys) < len(keys):
-            raise InvalidInputError('patients has two keys for one identifier, such as 7 and "7"; join their records')
         self._errors: dict[bytes, EncodedError] = {}
         self._exit_errors: dict[bytes, EncodedError] = {}
         """Of the patients whose pass has ended the worker, and is not repeated."""

@@ -3,7 +3,7 @@
 import time
 from collections.abc import Callable, Iterable, Mapping
 from enum import Enum, auto
-from typing import Any, SupportsFloat
+from typing import Any
 
 from torch import Tensor
 
@@ -112,7 +112,7 @@ class PrivateRound:
     def evaluate_patients(
         self,
         patients: Mapping[Any, Any],
-        compute_metrics: Callable[[Any, Any], Mapping[str, SupportsFloat]],
+        compute_metrics: Callable[[Any, Any], Mapping[str, Any]],
         bounds: Bounds,
     ) -> dict[str, float] | None:
         """Report and return the noisy means of `evaluation_version`, charged to `patients`, or None between campaigns.
@@ -122,6 +122,7 @@ class PrivateRound:
             compute_metrics: Takes the model, in evaluation mode, and one patient's records. It returns a value for each
                 name in `bounds`, and is importable.
             bounds: The lowest and the highest value of each metric. Values are clamped, and the noise grows with it.
+                Or `moefed.Scores`, for a classifier's AUROC, sensitivity, specificity and calibration.
         """
         self._check_is_current()
         if (session := self._session).whole_snapshot is None:

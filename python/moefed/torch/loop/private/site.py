@@ -198,7 +198,7 @@ class PrivateSite(Site):
     def evaluate_patients(
         self,
         patients: Mapping[Any, Any],
-        compute_metrics: Callable[[Any, Any], Mapping[str, SupportsFloat]],
+        compute_metrics: Callable[[Any, Any], Mapping[str, Any]],
         bounds: Bounds,
     ) -> dict[str, float] | None:
         """Like `PrivateRound.evaluate_patients`, for the version of `load_latest`. It returns once they are sent."""
