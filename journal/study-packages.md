@@ -40,7 +40,7 @@ event of the same log, and a damaged log approves nothing. Signatures have no ex
 | **At once in an empty round, where only private steps of the previous package still count; otherwise with the next round** | Chosen |
 
 The client checks the hash before it charges, which leaves only the interval that the exception covers. A site of release 0.3.1 cannot make
-that check: in a study with a package it is charged and then refused.
+that check, and would be charged and refused in every round, so the cluster refuses its sync.
 
 ## The sites' states
 

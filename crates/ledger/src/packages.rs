@@ -5,13 +5,17 @@
 //! was replaced, only a private step is, because its charge cannot be refunded.
 
 use bytes::Bytes;
+use moefed_protocol::limits::get_record_bytes;
 use moefed_protocol::package::{PACKAGE_BLOCK_BYTES, PackageCatalog, PublishedPackage, format_package_block_key};
-use moefed_protocol::{ApiError, Hash, ManifestSummary, Version};
+use moefed_protocol::{ApiError, ErrorCode, Hash, ManifestSummary, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::archive::{ArchiveRecords, encode_value};
 use crate::state::create_conflict;
 use crate::{Ledger, Outcome, Response};
+
+/// Every node keeps all of a study's packages, outside the storage account.
+const MAX_STORED_BYTES: u64 = 1 << 30;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ReplacedPackage {
@@ -39,9 +43,17 @@ impl Ledger {
             return Err(ApiError::invalid_input(message));
         }
         let hash = Hash::compute(block);
-        if self.packages.block_hashes.insert(hash) {
-            archive.push((format_package_block_key(hash), encode_value(block)));
+        if self.packages.block_hashes.contains(&hash) {
+            return Ok(Outcome::Applied);
         }
+        let stored_bytes = self.packages.stored_bytes + get_record_bytes(block.len()) as u64;
+        if stored_bytes > MAX_STORED_BYTES {
+            let message = format!("the study's packages would exceed {MAX_STORED_BYTES} bytes in total");
+            return Err(ApiError::new(ErrorCode::TooLarge, message));
+        }
+        self.packages.stored_bytes = stored_bytes;
+        self.packages.block_hashes.insert(hash);
+        archive.push((format_package_block_key(hash), encode_value(block)));
         Ok(Outcome::Applied)
     }
 
@@ -90,5 +102,19 @@ impl Ledger {
             replaced.hash == manifest.package_hash && manifest.base_version < end_base
         };
         manifest.package_hash != self.get_package_hash() && !self.replaced_packages.iter().any(is_acceptable)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn study_at_its_limit_accepts_only_the_blocks_that_it_has() {
+        let (mut ledger, mut archive) = (Ledger::default(), ArchiveRecords::new());
+        ledger.packages.stored_bytes = MAX_STORED_BYTES - get_record_bytes(1) as u64;
+        let codes = ["a", "a", "b"]
+            .map(|block| ledger.store_package_block(&block.into(), &mut archive).err().map(|it| it.code));
+        assert_eq!((codes, archive.len()), ([None, None, Some(ErrorCode::TooLarge)], 1));
     }
 }

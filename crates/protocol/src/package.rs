@@ -116,6 +116,8 @@ pub fn format_package_block_key(hash: Hash) -> String {
 pub struct PackageCatalog {
     /// The blocks of every package, so that the code of each version can be downloaded.
     pub block_hashes: BTreeSet<Hash>,
+    /// The disk space of those blocks.
+    pub stored_bytes: u64,
     pub current: Option<PublishedPackage>,
     pub next: Option<PublishedPackage>,
 }

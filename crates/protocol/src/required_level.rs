@@ -185,7 +185,7 @@ declare_variant_levels!(TensorRole {
 
 declare_field_levels!(ModelFiles { V2: [config, block_hashes] });
 
-declare_field_levels!(PackageCatalog { V5: [block_hashes, current, next] });
+declare_field_levels!(PackageCatalog { V5: [block_hashes, stored_bytes, current, next] });
 
 declare_field_levels!(PublishedPackage { V5: [hash, block_hashes, signatures] });
 

@@ -59,13 +59,14 @@ fn mean_is_marked_where_a_large_site_leaves_or_returns_but_not_a_typical_small_o
         const { listMeans, listReports } = await import('./dashboard/reports.js');
         const versions = Array.from({ length: 22 }, (_, version) => {
             const createReport = (loss, count) => ({ loss: { value: loss / (version + 1), record_count: count } });
-            return { version, sites: {
+            return { version, means: {}, sites: {
                 present: createReport(1, 1000),
                 ...(version < 12 || version > 19 ? { large: createReport(3, 1000) } : {}),
                 ...(version < 2 ? { small: createReport(2, 50) } : {}),
             } };
         });
-        return listMeans(listReports({ versions }, 'loss')).filter((mean) => mean.isShifted).map((mean) => mean.version);";
+        const means = listMeans(listReports({ versions }, 'loss'), { versions }, 'loss');
+        return means.filter((mean) => mean.isShifted).map((mean) => mean.version);";
     let (_cluster, browser) = start_dashboard();
     assert_eq!(browser.run_script(LIST_SHIFTED_VERSIONS, vec![]), json!([12, 20]));
 }

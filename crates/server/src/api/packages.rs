@@ -5,11 +5,11 @@ use axum::body::Body;
 use axum::extract::State;
 use bytes::Bytes;
 use http::StatusCode;
-use moefed_ledger::Operation;
+use moefed_ledger::{Ledger, Operation};
 use moefed_protocol::limits::validate_name;
 use moefed_protocol::package::{PACKAGE_BLOCK_BYTES, PackageOffer, format_package_block_key, format_study_identity};
 use moefed_protocol::site_state::{AgentReport, MAX_LOG_BYTES, SiteList, SiteLog, SiteState};
-use moefed_protocol::{ApiError, ErrorCode, Hash};
+use moefed_protocol::{ApiError, ErrorCode, FeatureLevel, Hash};
 
 use super::authentication::{AnyRole, Caller, Operator, OperatorOrAuditor, Site};
 use super::error::HttpResult;
@@ -20,6 +20,15 @@ use crate::site_states::{SiteStates, fetch_contacts, fetch_site_log};
 
 /// JSON needs at most six bytes for each byte of a log.
 const MAX_REPORT_BYTES: usize = 8 * MAX_LOG_BYTES;
+
+/// A site of an earlier release would charge its patients for a step that is then refused, and could not parse the reason.
+/// So its sync fails. A generic HTTP client states no level.
+pub(super) fn check_site_release(ledger: &Ledger, caller: &Caller<AnyRole>) -> Result<(), ApiError> {
+    let is_outdated = caller.is_site() && (FeatureLevel::V2..FeatureLevel::V5).contains(&caller.feature_level);
+    let Some(hash) = ledger.get_package_hash().filter(|_| is_outdated && !ledger.is_finished()) else { return Ok(()) };
+    let message = format!("the study accepts only package {hash}: upgrade moefed, and run `moefed site agent`");
+    Err(ApiError::new(ErrorCode::Conflict, message))
+}
 
 fn build_offer(context: &NodeContext) -> Result<PackageOffer, ApiError> {
     let report_interval_ms = context.site_contacts.table.lock().get_report_interval().as_millis() as u64;
@@ -56,7 +65,7 @@ pub(super) async fn download_block(
 ) -> HttpResult<Bytes> {
     caller.check_rate(&context.admission.metadata_requests)?;
     let create_error = || ApiError::new(ErrorCode::NotFound, format!("no package has block {hash}"));
-    let is_stored = |ledger: &moefed_ledger::Ledger| ledger.get_packages().block_hashes.contains(&hash);
+    let is_stored = |ledger: &Ledger| ledger.get_packages().block_hashes.contains(&hash);
     context.ledger.read_or_catch_up(|ledger| is_stored(ledger).then_some(()).ok_or_else(create_error)).await?;
     let load_block =
         async || context.ledger.read_archive(&format_package_block_key(hash)).await?.ok_or_else(create_error);

@@ -113,6 +113,7 @@ pub(super) async fn get_version(
     wait_query.wait_for_version(&context, &caller, requested).await?;
     let read_source = |ledger: &Ledger| {
         let round = build_round_info(&context, ledger, &caller)?;
+        super::packages::check_site_release(ledger, &caller)?;
         let version = requested.unwrap_or(round.version);
         let held = held.and_then(|held| Some((ledger.get_version(held.version)?.clone(), held.checksum)));
         Ok::<_, ApiError>(ManifestSource {

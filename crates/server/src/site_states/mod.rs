@@ -8,6 +8,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use moefed_ledger::Ledger;
 use moefed_platform::process::get_unix_millis;
+use moefed_protocol::FeatureLevel;
 use moefed_protocol::site_state::{SiteInfo, SiteState};
 use moefed_protocol::status::ClusterStatus;
 use prometheus_client::metrics::family::Family;
@@ -73,7 +74,8 @@ impl SiteStates {
         };
         let mut states = Self { sites: Vec::new(), problem_sites: BTreeMap::new() };
         context.ledger.read(|ledger| {
-            let expects_submissions = ledger.expects_submissions();
+            // A node of an earlier release records no contacts.
+            let expects_submissions = ledger.expects_submissions() && ledger.get_feature_level() >= FeatureLevel::V5;
             for account in ledger.iterate_sites().filter(|account| account.check_active().is_ok()) {
                 let name = &account.spec.name;
                 let contact = contacts.get(name.as_str());

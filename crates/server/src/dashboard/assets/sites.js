@@ -73,6 +73,7 @@ function renderSiteTable(state, sites) {
     },
     {
       title: "Now",
+      isSecondary: true,
       getCell: ({ name }) => {
         const siteState = state.failures.siteStates ? undefined : state.siteStates?.get(name);
         return siteState ? createBadge(`now-${siteState}`, siteState.replace("_", " ")) : ABSENT;
