@@ -19,9 +19,10 @@ use moefed_protocol::{ApiError, Hash, NodeId, StripeIndex, StripePlacement, Vers
 use moefed_rpc::Method;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, mpsc, watch};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::closing_weights::ClosingWeights;
+use crate::new_weights::{MergeBuffers, NewWeights};
 use crate::reconciliation::Reconciler;
 use crate::sums::{RunningSum, RunningSums, SharedSum};
 
@@ -29,10 +30,12 @@ pub const REPORT_HASHES: Method<HashRequest, BTreeMap<StripeIndex, Hash>> =
     Method::new("shard/report-hashes", Lane::Control);
 /// After this time a replica reports the hashes that it has, so that the controller can name what is missing.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
-/// New weights that may be in memory, between the start of their computation and their fsync.
+/// New weights that may be in memory, from the start of their computation until their fsync and their download's encoding.
 const UNSYNCED_WEIGHTS_BYTES: usize = 64 << 20;
 /// Bounds the temporary sums of stripes beyond the memory budget.
 const MAX_CONCURRENT_MERGES: usize = 16;
+/// Reads 6 GB, a node's share of the full-size model, in a ninth of the default round.
+const PRELOAD_BYTES_PER_SECOND: f64 = 60e6;
 
 #[derive(Serialize, Deserialize)]
 pub struct HashRequest {
@@ -78,7 +81,7 @@ pub struct Publisher {
     /// Notifies its receivers when the results that have no disk space change.
     closing_weights: watch::Sender<ClosingWeights>,
     /// Receives the weights of each stripe of a closing round, once they are durable.
-    new_weights: mpsc::UnboundedSender<BlobId>,
+    new_weights: mpsc::UnboundedSender<NewWeights>,
     pub hash_mismatch_count: AtomicU64,
 }
 
@@ -86,7 +89,7 @@ impl Publisher {
     pub fn new(
         replica: Arc<Replica>,
         sums: Arc<RunningSums>,
-        new_weights: mpsc::UnboundedSender<BlobId>,
+        new_weights: mpsc::UnboundedSender<NewWeights>,
         closing_weights: watch::Sender<ClosingWeights>,
     ) -> Self {
         let reconciler = Reconciler { replica: replica.clone(), sums: sums.clone() };
@@ -174,7 +177,7 @@ impl Publisher {
         let mut tasks = Vec::new();
         for (stripe, target) in targets {
             let size_bytes = get_record_bytes(plan.layout.get_stripe(stripe).get_f32_bytes()) as u32;
-            let memory = unsynced_bytes.clone().acquire_many_owned(size_bytes).await;
+            let memory = unsynced_bytes.clone().acquire_many_owned(size_bytes).await.expect("it is never closed");
             let merge_slot = merge_slots.clone().acquire_owned().await;
             let (publisher, plan) = (self.clone(), plan.clone());
             tasks.push(spawn(async move {
@@ -183,14 +186,15 @@ impl Publisher {
                 let sum = sum.filter(|sum| sum.lock().round == plan.round);
                 let sum = sum.unwrap_or_else(|| RunningSum::create_temporary(&plan, stripe));
                 let surplus = publisher.reconciler.split_surplus(&plan, stripe, &sum, &target).await;
-                let (hash, weights) = publisher.merge_stripe(&plan, stripe, sum.clone(), target).await?;
+                let (hash, weights, base) = publisher.merge_stripe(&plan, stripe, sum.clone(), target).await?;
                 drop(merge_slot);
                 publisher.update_closing_weights(|weights| weights.record_hash(stripe, hash));
-                publisher.demote_replaced_weights(&plan, stripe);
-                publisher.replica.put_weights(BlobId::for_weights(stripe, hash), weights, priority).await?;
+                let blob = BlobId::for_weights(stripe, hash);
+                let weights = publisher.replica.put_weights(blob, weights, priority).await?;
                 sum.lock().advance_round(&mut surplus.lock());
-                drop((surplus, memory));
-                let _ = publisher.new_weights.send(BlobId::for_weights(stripe, hash));
+                drop(surplus);
+                let buffers = Some(MergeBuffers { _weights: [weights, base], _permit: memory });
+                let _ = publisher.new_weights.send(NewWeights { blob, buffers });
                 publisher.results.send_if_modified(|results| {
                     results.hashes.insert(stripe, hash);
                     false
@@ -201,23 +205,27 @@ impl Publisher {
         futures::future::join_all(tasks).await.into_iter().filter_map(|result| result.ok()?.err()).collect()
     }
 
-    /// Lets the new weights displace their own base in the cache, not the base of a stripe that is yet to be merged. The
-    /// stripe's first replica keeps its base, against which it is about to encode the download.
-    fn demote_replaced_weights(&self, plan: &RoundPlan, stripe: StripeIndex) {
-        if plan.placement.get_stripe(stripe).replicas.first() != Some(&self.replica.peers.node_id)
-            && let Ok(hash) = plan.find_weights_hash(stripe, plan.get_previous_version())
-        {
-            self.replica.demote_weights(stripe, hash);
+    /// Reads the results of the latest round into the page cache, which their writes have bypassed. The next close then
+    /// has the disk for its writes.
+    pub async fn preload_bases(&self) {
+        let round = self.results.borrow().round;
+        for (stripe, hash) in self.list_durable_hashes(round, None) {
+            let key = BlobId::for_weights(stripe, hash).get_key();
+            if !self.replica.cache.contains_key(&key) {
+                let size_bytes = self.replica.store.get(&key).await.map_or(0, |data| data.len());
+                sleep(Duration::from_secs_f64(size_bytes as f64 / PRELOAD_BYTES_PER_SECOND)).await;
+            }
         }
     }
 
+    /// Returns the hash of the new weights, those weights, and the previous ones.
     async fn merge_stripe(
         &self,
         plan: &RoundPlan,
         stripe: StripeIndex,
         mut sum: SharedSum,
         target: Arc<ChunkSet>,
-    ) -> Result<(Hash, Weights), ApiError> {
+    ) -> Result<(Hash, Weights, Weights), ApiError> {
         let RoundPlan { round, policy, feature_level, ref layout, .. } = *plan;
         let load_weights =
             |version| async move { self.replica.load_weights(stripe, plan.find_weights_hash(stripe, version)?).await };
@@ -239,7 +247,7 @@ impl Publisher {
             let result = run_sized_compute(4 * previous.len(), move || {
                 let sum = Some(sum.lock()).filter(|sum| sum.round == round);
                 let weights = sum?.aggregator.compute_weights(&target, &previous, &bases)?;
-                Some((Hash::compute(bytemuck::cast_slice(&weights)), Weights::from_values(weights)))
+                Some((Hash::compute(bytemuck::cast_slice(&weights)), Weights::from_values(weights), previous))
             });
             // `None` means that an upload which began before the close has added its chunk meanwhile.
             if let Some(result) = result.await {
@@ -256,8 +264,8 @@ impl Publisher {
             return Err(create_error());
         }
         match self.merge_stripe(plan, blob.stripe, RunningSum::create_temporary(plan, blob.stripe), target).await? {
-            (hash, weights) if hash == blob.hash => {
-                self.replica.put_weights(blob, weights, WritePriority::Publication).await
+            (hash, weights, _) if hash == blob.hash => {
+                self.replica.put_weights(blob, weights, WritePriority::Publication).await.map(drop)
             }
             _ => Err(create_error()),
         }

@@ -69,10 +69,16 @@ impl Replica {
         self.store.put(blob.get_key(), blob.hash, data).await.map_err(|error| self.convert_store_error(blob, error))
     }
 
-    pub async fn put_weights(&self, blob: BlobId, weights: Weights, priority: WritePriority) -> Result<(), ApiError> {
+    /// Stores `weights` durably, and returns a reference to them that keeps them in the cache.
+    pub async fn put_weights(
+        &self,
+        blob: BlobId,
+        weights: Weights,
+        priority: WritePriority,
+    ) -> Result<Weights, ApiError> {
         let data = self.cache.insert_entry(blob.get_key(), weights.into_bytes());
-        let result = self.store.put_with_priority(blob.get_key(), blob.hash, data, priority).await;
-        result.map_err(|error| self.convert_store_error(blob, error))
+        let result = self.store.put_with_priority(blob.get_key(), blob.hash, data.clone(), priority).await;
+        result.map(|()| Weights::from_aligned_bytes(data)).map_err(|error| self.convert_store_error(blob, error))
     }
 
     fn convert_store_error(&self, blob: BlobId, error: StoreError) -> ApiError {

@@ -15,9 +15,8 @@ use moefed_ledger::Ledger;
 use moefed_merge::Chunk;
 use moefed_platform::process::{run_sized_compute, spawn};
 use moefed_protocol::api::{Precision, WeightsFormat};
-use moefed_protocol::limits::REPLICA_COUNT;
 use moefed_protocol::{
-    ApiError, ErrorCode, FeatureLevel, Group, Hash, ModelLayout, StripeIndex, SubmissionId, Version,
+    ApiError, ErrorCode, FeatureLevel, Group, Hash, ModelLayout, StripeIndex, StripePlacement, SubmissionId, Version,
 };
 use moefed_record::encode_message;
 use moefed_rpc::Method;
@@ -48,9 +47,9 @@ pub struct DownloadRequest {
 
 /// What the ledger knows of the weights whose precision a node selects.
 #[derive(Clone, Copy, Default, Serialize)]
-struct WeightsOrigin {
+pub(super) struct WeightsOrigin {
     /// The weights of the version before the first one that has these weights, if both are retained.
-    previous: Option<Hash>,
+    pub previous: Option<Hash>,
     /// Whether that first version may be a revert or a restore. The ledger records only the latest of those.
     may_be_republished: bool,
     /// Whether the round of that first version is retained, and merged only deltas with noise into these weights.
@@ -117,7 +116,7 @@ fn encode_download(
 pub struct Downloads {
     pub(super) ledger: Arc<LedgerReader>,
     pub(super) replica: Arc<Replica>,
-    publisher: Arc<Publisher>,
+    pub(super) publisher: Arc<Publisher>,
     pub(super) served_bytes: AtomicU64,
     /// By stripe and `accepts_planes`, the newest weights of which this node has served a quantized copy, and that copy's
     /// precision.
@@ -171,15 +170,19 @@ impl Downloads {
         if format != WeightsFormat::F32 && layout.get_stripe(stripe).group == Group::Frozen {
             return Err(ApiError::invalid_input(format!("stripe {stripe} is frozen and has only the f32 format")));
         }
-        let encoded = if placement.is_held_by(self.replica.peers.node_id) && !self.is_merge_pending(stripe, hash) {
-            self.load_download(request).await?
+        let encoded = if placement.is_held_by(self.replica.peers.node_id) {
+            self.load_download(request, self.is_merge_pending(stripe, hash).then_some(&placement)).await?
         } else {
-            let forward = |node| self.replica.peers.call_node(node, &ENCODE_WEIGHTS, &request);
             let reservation = self.replica.cache.reserve_bytes(layout.get_stripe(stripe).get_f32_bytes());
-            attach_reservation(self.replica.peers.read_from_any(&placement, forward).await?, reservation)
+            attach_reservation(self.forward_download(request, &placement).await?, reservation)
         };
         self.served_bytes.fetch_add(encoded.len() as u64, Ordering::Relaxed);
         Ok(encoded)
+    }
+
+    async fn forward_download(&self, request: DownloadRequest, placement: &StripePlacement) -> Result<Bytes, ApiError> {
+        let peers = &self.replica.peers;
+        peers.read_from_any(placement, |node| peers.call_node(node, &ENCODE_WEIGHTS, &request)).await
     }
 
     /// Returns whether the other replicas have published the weights `hash`, and this one is about to compute them.
@@ -193,10 +196,15 @@ impl Downloads {
     pub(super) async fn serve_forwarded_download(&self, request: DownloadRequest) -> Result<Bytes, ApiError> {
         let find_weights = |ledger: &Ledger| find_retained_weights(ledger, request.stripe, request.hash).map(drop);
         self.ledger.wait_for_entry("the weights", find_weights).await?;
-        self.load_download(request).await
+        self.load_download(request, None).await
     }
 
-    async fn load_download(&self, mut request: DownloadRequest) -> Result<Bytes, ApiError> {
+    /// With `sources`, a cache miss fetches the encoding from another of those replicas.
+    async fn load_download(
+        &self,
+        mut request: DownloadRequest,
+        sources: Option<&StripePlacement>,
+    ) -> Result<Bytes, ApiError> {
         let DownloadRequest { stripe, hash, .. } = request;
         let needs_update = request.format == WeightsFormat::Quantized && request.precision.is_none();
         let (is_latest, origin) = self.ledger.read(|ledger| {
@@ -206,7 +214,13 @@ impl Downloads {
         });
         // A cache that has lost the weights will lose their encoding too.
         let should_store = !self.replica.cache.contains_key(&BlobKey::Weights { stripe, hash });
-        let encoded = self.load_variant(request, origin, should_store).await?;
+        let load = || async {
+            match sources {
+                Some(placement) => self.forward_download(request, placement).await,
+                None => self.encode_within_limit(request, origin).await,
+            }
+        };
+        let encoded = self.load_variant(request, origin, should_store, load).await?;
         if needs_update && is_latest {
             let precision = Precision((&encoded[size_of::<Hash>()..]).get_u64_le());
             self.served_copies.lock().insert((stripe, request.accepts_planes), (hash, precision));
@@ -214,90 +228,82 @@ impl Downloads {
         Ok(encoded)
     }
 
-    /// Encodes the likely requests for the weights `hash`, which are the latest or the closing round's.
-    pub(super) async fn prepare_download(&self, stripe: StripeIndex, hash: Hash) -> Result<(), ApiError> {
-        let (origin, held_bytes) = self.ledger.read(|ledger| {
-            let (layout, feature_level) = (get_layout(ledger), ledger.get_feature_level());
-            let previous = Some(get_latest_hash(ledger, stripe));
-            let is_noisy = is_noisy(ledger, ledger.get_latest_version().get_next(), stripe);
-            let unpublished_origin = WeightsOrigin { previous, may_be_republished: false, is_noisy, feature_level };
-            let model_bytes = layout.get_stripe_count() * layout.get_stripe(stripe).get_f32_bytes();
-            let held_bytes = model_bytes * REPLICA_COUNT / ledger.iterate_nodes().count().max(REPLICA_COUNT);
-            (find_weights_origin(ledger, stripe, hash).unwrap_or(unpublished_origin), held_bytes)
+    /// Returns the requests that sites are likely to send for the weights `hash`, which are the latest or the closing
+    /// round's: the whole stripe after an import, and after a merge the difference from the copy that this node has served.
+    pub(super) fn list_likely_requests(
+        &self,
+        stripe: StripeIndex,
+        hash: Hash,
+    ) -> (Vec<DownloadRequest>, WeightsOrigin) {
+        let origin = self.ledger.read(|ledger| {
+            find_weights_origin(ledger, stripe, hash).unwrap_or_else(|| WeightsOrigin {
+                previous: Some(get_latest_hash(ledger, stripe)),
+                may_be_republished: false,
+                is_noisy: is_noisy(ledger, ledger.get_latest_version().get_next(), stripe),
+                feature_level: ledger.get_feature_level(),
+            })
         });
         let find_request = |accepts_planes| {
             let (held, held_precision) = self.served_copies.lock().get(&(stripe, accepts_planes)).copied().unzip();
             let is_likely = held.is_some() || accepts_planes == (origin.feature_level >= FeatureLevel::V5);
             let (format, precision) = (WeightsFormat::Quantized, None);
             let request = DownloadRequest { stripe, hash, held, format, precision, held_precision, accepts_planes };
-            (is_likely && held == origin.previous).then_some(request)
+            (is_likely && held == origin.previous && origin.feature_level >= FeatureLevel::V2).then_some(request)
         };
-        let requests = Vec::from_iter([true, false].into_iter().filter_map(find_request));
-        if requests.is_empty() || origin.feature_level < FeatureLevel::V2 {
-            return Ok(());
-        }
-        // A publication passes two versions through the cache.
-        let may_be_evicted = 2 * held_bytes > self.replica.cache.get_admissible_bytes();
-        if !may_be_evicted {
-            self.publisher.wait_for_leading_stripes().await;
-        }
-        for request in requests {
-            self.load_variant(request, origin, may_be_evicted).await?;
-        }
-        if origin.previous.is_none() {
-            // Imported weights would otherwise displace the downloads of the stripes before them.
-            self.replica.cache.evict_entry(&BlobKey::Weights { stripe, hash });
-        }
-        Ok(())
+        ([true, false].into_iter().filter_map(find_request).collect(), origin)
     }
 
-    async fn load_variant(
+    /// Returns the response to `request` from the cache, from the store or from `load`.
+    pub(super) async fn load_variant<F: Future<Output = Result<Bytes, ApiError>>>(
         &self,
         request: DownloadRequest,
         origin: WeightsOrigin,
         should_store: bool,
+        load: impl FnOnce() -> F,
     ) -> Result<Bytes, ApiError> {
         let DownloadRequest { stripe, hash, .. } = request;
-        let size_bytes = self.ledger.get_stripe_bytes(stripe);
-        let variant = Hash::compute(&encode_message(&(request, origin)));
-        let key = BlobKey::Download { stripe, hash, variant };
-        let mut unstored_checksum = None;
-        let checksum_output = &mut unstored_checksum;
-        let load = move || async move {
+        let key = BlobKey::Download { stripe, hash, variant: Hash::compute(&encode_message(&(request, origin))) };
+        let mut is_unstored = false;
+        let read_or_load = || async {
             if let Some(encoded) = self.replica.store.get(&key).await {
                 return Ok(encoded);
             }
-            let (encoded, checksum) = self.encode_stripe(request, origin, size_bytes, should_store).await?;
-            *checksum_output = checksum;
-            Ok(encoded)
+            is_unstored = true;
+            load().await
         };
-        let encoded = self.replica.cache.get_or_load(key, size_bytes, load).await?;
-        if let Some(checksum) = unstored_checksum {
+        let encoded = self.replica.cache.get_or_load(key, self.ledger.get_stripe_bytes(stripe), read_or_load).await?;
+        if should_store && is_unstored {
             let (store, stored) = (self.replica.store.clone(), encoded.clone());
             // If the disk is full or behind, the next cache miss encodes the stripe again.
-            spawn(async move { store.put(key, checksum, stored).await });
+            spawn(async move {
+                let (checksum, stored) =
+                    run_sized_compute(stored.len(), move || (Hash::compute(&stored), stored)).await;
+                store.put(key, checksum, stored).await
+            });
         }
         Ok(encoded)
     }
 
-    /// Returns the download, with its checksum if the store should keep it.
-    async fn encode_stripe(
+    pub(super) async fn encode_within_limit(
         &self,
         request: DownloadRequest,
         origin: WeightsOrigin,
-        size_bytes: usize,
-        should_store: bool,
-    ) -> Result<(Bytes, Option<Hash>), ApiError> {
-        let DownloadRequest { stripe, hash, .. } = request;
-        let earlier_hashes = BTreeSet::from_iter(request.held.into_iter().chain(origin.previous));
-        let limit = self.replica.select_work_limit(
-            &self.replica.encoding_limit,
-            stripe,
-            earlier_hashes.iter().copied().chain([hash]),
-        );
+    ) -> Result<Bytes, ApiError> {
+        let hashes = [request.held, origin.previous, Some(request.hash)].into_iter().flatten();
+        let limit = self.replica.select_work_limit(&self.replica.encoding_limit, request.stripe, hashes);
         // For the weights and the held weights, and for a rounded copy of each.
         let buffer_count = if request.format == WeightsFormat::F32 { 2 } else { 4 };
-        let _permit = limit.acquire_bytes(buffer_count * size_bytes).await;
+        let _permit = limit.acquire_bytes(buffer_count * self.ledger.get_stripe_bytes(request.stripe)).await;
+        self.encode_stripe(request, origin).await
+    }
+
+    pub(super) async fn encode_stripe(
+        &self,
+        request: DownloadRequest,
+        origin: WeightsOrigin,
+    ) -> Result<Bytes, ApiError> {
+        let DownloadRequest { stripe, hash, .. } = request;
+        let earlier_hashes = BTreeSet::from_iter(request.held.into_iter().chain(origin.previous));
         let weights = self.replica.load_weights(stripe, hash).await?;
         let mut earlier_weights = BTreeMap::new();
         for hash in earlier_hashes.iter().copied() {
@@ -305,14 +311,12 @@ impl Downloads {
             earlier_weights.extend(self.replica.load_weights(stripe, hash).await.map(|weights| (hash, weights)));
         }
         let layout = self.ledger.read(get_layout);
-        let result = run_sized_compute(size_bytes, move || {
+        let encoded = run_sized_compute(size_of_val(&*weights), move || {
             let [held, previous] = [request.held, origin.previous].map(|hash| Some(&**earlier_weights.get(&hash?)?));
-            let encoded = encode_download(&layout, request, &weights, held, previous, origin);
-            let checksum = should_store.then(|| Hash::compute(&encoded));
-            (Bytes::from(encoded.into_boxed_slice()), checksum)
+            Bytes::from(encode_download(&layout, request, &weights, held, previous, origin).into_boxed_slice())
         })
         .await;
         earlier_hashes.into_iter().for_each(|hash| self.replica.demote_weights(stripe, hash));
-        Ok(result)
+        Ok(encoded)
     }
 }

@@ -39,7 +39,7 @@ impl RoundDriver {
                 (None, round) => tokio::select! {
                     biased;
                     () = self.ledger.wait_for(|ledger| (ledger.get_open_round() != round).then_some(())) => {}
-                    () = self.follow_open_round(round) => {}
+                    _ = futures::future::join(self.follow_open_round(round), self.publisher.preload_bases()) => {}
                 },
             }
         }

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use moefed_aggregation::Intake;
+use moefed_aggregation::{Intake, NewWeights};
 use moefed_blobs::{BlobId, Catalog, Replica, Replicator};
 use moefed_ledger::Ledger;
 use moefed_ledger::plan::plan_submission;
@@ -22,7 +22,7 @@ pub struct Uploads {
     pub(super) replicator: Replicator,
     pub(super) intake: Arc<Intake>,
     /// Receives the weights that this node has stored during an import.
-    pub(super) new_weights: mpsc::UnboundedSender<BlobId>,
+    pub(super) new_weights: mpsc::UnboundedSender<NewWeights>,
 }
 
 fn check_length(blob: BlobId, data: &[u8], expected_length: usize) -> Result<(), ApiError> {
@@ -121,7 +121,7 @@ impl Uploads {
             let find_weights = |ledger: &Ledger| find_retained_weights(ledger, blob.stripe, blob.hash).map(drop);
             self.ledger.wait_for_entry("the weights", find_weights).await?;
             self.replica.put_blob(blob, data).await?;
-            let _ = self.new_weights.send(blob);
+            let _ = self.new_weights.send(NewWeights { blob, buffers: None });
             return Ok(());
         };
         // A copy that reaches a slow replica after its round's publication has been validated by the majority.

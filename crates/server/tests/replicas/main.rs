@@ -357,6 +357,38 @@ async fn first_replica_has_the_usual_download_before_it_is_requested() {
 }
 
 #[tokio::test]
+async fn each_replica_that_served_a_stripe_prepares_its_next_download_although_the_cache_holds_no_weights() {
+    let mut cluster = Cluster::start(NodeResources { buffer_memory_bytes: 0, ..Default::default() }).await;
+    let (shards, stores) = (cluster.shards.clone(), cluster.stores.clone());
+    let count_downloads = |node: usize, expected_hash| {
+        let keys = stores[node].list_keys().into_iter();
+        keys.filter(|key| matches!(key, BlobKey::Download { hash, .. } if *hash == expected_hash)).count()
+    };
+    let (mut held, mut held_precision) = (None, None);
+    for _ in 0..3 {
+        let (hash, format) = (cluster.get_expert_hash(), WeightsFormat::Quantized);
+        let is_ready = || held.is_none() || (0..3).all(|node| count_downloads(node, hash) == 1);
+        wait_until("each replica has stored the download", is_ready).await;
+        let request = DownloadRequest { format, held_precision, accepts_planes: true, ..create_request(hash, held) };
+        let mut responses = Vec::new();
+        for shard in &shards {
+            responses.push(shard.downloads.read_weights(request).await.unwrap());
+        }
+        assert!(responses.iter().all(|response| *response == responses[0]));
+        let stored_key = stores[0]
+            .list_keys()
+            .into_iter()
+            .find(|key| matches!(key, BlobKey::Download { hash: other, .. } if *other == hash));
+        if held.is_some() {
+            assert_eq!(stores[0].get(&stored_key.unwrap()).await.as_ref(), Some(&responses[0]));
+        }
+        let precision = Precision(u64::from_le_bytes(responses[0][32..40].try_into().unwrap()));
+        (held, held_precision) = (Some(hash), Some(precision));
+        cluster.run_round().await;
+    }
+}
+
+#[tokio::test]
 async fn download_is_coarse_only_after_a_noisy_round_and_is_prepared_once_for_each_site_level() {
     let mut cluster = Cluster::start(NodeResources::default()).await;
     let shards = cluster.shards.clone();
