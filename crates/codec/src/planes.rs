@@ -158,12 +158,14 @@ impl BitWriter<'_> {
 pub fn is_suitable(instruction_set: InstructionSet, levels: &[i32]) -> bool {
     let mut remaining_total = (MAX_MEAN_MAGNITUDE * levels.len() as f64) as i64;
     levels.chunks(TILE_LENGTH).all(|levels| {
-        let (mut max_magnitude, mut total) = (0, 0u32);
-        dispatch!(instruction_set, |_simd| {
+        // Captured by reference, the two variables would keep the loop from being vectorized.
+        let (max_magnitude, total) = dispatch!(instruction_set, |_simd| {
+            let (mut max_magnitude, mut total) = (0, 0u32);
             for level in levels {
                 max_magnitude = level.unsigned_abs().max(max_magnitude);
                 total = total.wrapping_add(level.unsigned_abs());
             }
+            (max_magnitude, total)
         });
         remaining_total -= i64::from(total);
         max_magnitude <= MAX_MAGNITUDE.into() && remaining_total >= 0

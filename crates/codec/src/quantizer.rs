@@ -79,6 +79,8 @@ fn compute_pairwise_mean(values: &[f32], others: &[f32], compute_term: impl Fn(f
             sums[lane] += compute_term(group[lane], other_group[lane]);
         }
     }
+    // The compiler would otherwise keep each lane in a scalar register for the next sum, and shuffle them in the loop.
+    let sums = *std::hint::black_box(&mut sums);
     let last_terms = remainder.iter().zip(other_remainder).map(|(value, other)| compute_term(*value, *other));
     let total: f64 = sums.into_iter().chain(last_terms).map(f64::from).sum();
     total / values.len() as f64

@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use moefed_protocol::tensor::Statistic;
 use moefed_protocol::{ExpertIndex, GateWeighting, Group, MergePolicy, ModelLayout, StripeIndex};
+use multiversion::multiversion;
 
 use crate::kernels::FIXED_POINT_SCALE;
 use crate::policy::{BaseGroup, SubmissionWeights};
@@ -38,10 +39,15 @@ impl SliceSum {
     }
 }
 
-fn convert_to_fixed_point(delta: f32) -> i128 {
-    let value = (f64::from(delta) * FIXED_POINT_SCALE).round_ties_even();
-    // Both casts give the same integer, but that to i128 is a library call.
-    if value.abs() < i64::MAX as f64 { i128::from(value as i64) } else { value as i128 }
+/// Without SSE4.1, the rounding is a library call that takes five times as long as everything else.
+#[multiversion(targets("x86_64+sse4.1"))]
+fn add_weighted_deltas(sums: &mut [i128], deltas: &[f32], weight: u64) {
+    for (sum, delta) in sums.iter_mut().zip(deltas) {
+        let value = (f64::from(*delta) * FIXED_POINT_SCALE).round_ties_even();
+        // Both casts give the same integer, but that to i128 is a library call.
+        let fixed_point = if value.abs() < i64::MAX as f64 { i128::from(value as i64) } else { value as i128 };
+        *sum = sum.wrapping_add(i128::from(weight) * fixed_point);
+    }
 }
 
 /// The methods have the contracts of the [`crate::StripeSum`] methods of the same names.
@@ -80,9 +86,7 @@ impl AuditSum {
         let total_count = submission.tokens.get_total();
         for slice in &mut self.slices {
             let weight = slice.get_weight(&submission, total_count);
-            for (sum, delta) in slice.weighted_sums.iter_mut().zip(&deltas[slice.stripe_range.clone()]) {
-                *sum = sum.wrapping_add(i128::from(weight) * convert_to_fixed_point(*delta));
-            }
+            add_weighted_deltas(&mut slice.weighted_sums, &deltas[slice.stripe_range.clone()], weight);
             slice.total_weight += u128::from(weight);
         }
     }

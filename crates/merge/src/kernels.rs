@@ -12,6 +12,7 @@ pub const FIXED_POINT_SCALE: f64 = (1u64 << 40) as f64;
 /// A sum is `high * 2^LOW_LIMB_BITS + low`.
 pub const LOW_LIMB_BITS: u32 = 60;
 const HIGH_LIMB_UNIT: f64 = (1u64 << LOW_LIMB_BITS) as f64;
+pub const MAX_RUN_COUNT: usize = 8;
 const CACHE_LINE_BYTES: usize = 64;
 const PREFETCH_DISTANCE_BYTES: usize = 4096;
 
@@ -139,18 +140,19 @@ fn accumulate_runs<F: Copy>(sums: &mut [i64], runs: &[(&[i8], F)], multiply: imp
     }
 }
 
-/// Like [`accumulate_levels`] for each of `runs`, which have levels of the length of `sums`, and their factor.
+/// Like [`accumulate_levels`] for up to [`MAX_RUN_COUNT`] `runs`: levels of the length of `sums`, and their factor.
 #[multiversion(targets("x86_64+avx512f+avx512dq", "x86_64+avx2"))]
 pub fn accumulate_narrow_levels(sums: &mut [i64], runs: &[(&[i8], i64)]) {
     // A step has 8 significant bits. AVX2 multiplies 32-bit numbers in one instruction, and 64-bit ones in seven.
-    let split_factor = |factor: i64| {
+    let mut split_runs = [(&[][..], (0, 0)); MAX_RUN_COUNT];
+    for (split_run, (levels, factor)) in split_runs.iter_mut().zip(runs) {
         let shift = factor.trailing_zeros() % i64::BITS;
-        Some((i32::try_from(factor >> shift).ok()?, shift))
-    };
-    match runs.iter().map(|(levels, factor)| Some((*levels, split_factor(*factor)?))).collect::<Option<Vec<_>>>() {
-        Some(runs) => accumulate_runs(sums, &runs, |level, (factor, shift)| (level * i64::from(factor)) << shift),
-        None => accumulate_runs(sums, runs, i64::wrapping_mul),
+        let Ok(odd_factor) = i32::try_from(factor >> shift) else {
+            return accumulate_runs(sums, runs, i64::wrapping_mul);
+        };
+        *split_run = (levels, (odd_factor, shift));
     }
+    accumulate_runs(sums, &split_runs[..runs.len()], |level, (factor, shift)| (level * i64::from(factor)) << shift)
 }
 
 /// The decoder of `levels` has prefetched `sums`.

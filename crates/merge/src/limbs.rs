@@ -20,7 +20,7 @@ use crate::kernels::{self, LOW_LIMB_BITS};
 /// Leaves room for the low part of a carrying addition's product.
 const MAX_LOW_LIMB: u128 = i64::MAX as u128 - (1 << LOW_LIMB_BITS);
 
-const BATCH_CHUNK_COUNT: usize = 8;
+const BATCH_CHUNK_COUNT: usize = kernels::MAX_RUN_COUNT;
 /// So many limbs stay in the cache from their initialization to the addition of a batch.
 const BATCH_TILE_LENGTH: usize = 8192;
 
@@ -44,16 +44,17 @@ impl<'a> BatchReader<'a> {
         while !tile.is_empty() {
             let length = self.0.iter().map(|(reader, _)| reader.get_max_run_length()).fold(tile.len(), usize::min);
             let low = tile.split_off_mut(..length).expect("the length is at most the tile's");
-            let mut narrow_runs = Vec::with_capacity(BATCH_CHUNK_COUNT);
+            let (mut narrow_runs, mut narrow_count) = ([(&[][..], 0); BATCH_CHUNK_COUNT], 0);
             for (reader, weight) in &mut self.0 {
                 match reader.read_run::<()>(length, &[]).expect("a deferred chunk has been validated") {
                     Run::Levels { levels: RunLevels::Narrow(levels), step } => {
-                        narrow_runs.push((levels, compute_factor(step, *weight)))
+                        narrow_runs[narrow_count] = (levels, compute_factor(step, *weight));
+                        narrow_count += 1;
                     }
                     run => add_run(low, None, run, *weight),
                 }
             }
-            kernels::accumulate_narrow_levels(low, &narrow_runs);
+            kernels::accumulate_narrow_levels(low, &narrow_runs[..narrow_count]);
         }
     }
 }

@@ -3,6 +3,7 @@ mod cluster;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use bytes::Bytes;
 use cluster::{Cluster, EXPERT_STRIPE, GATE_STRIPE, STRIPE_BYTES, Submission, dispatch_request, wait_until};
 use moefed_protocol::api::{Precision, WeightsFormat};
 use moefed_protocol::config::NodeResources;
@@ -357,34 +358,27 @@ async fn first_replica_has_the_usual_download_before_it_is_requested() {
 }
 
 #[tokio::test]
-async fn each_replica_that_served_a_stripe_prepares_its_next_download_although_the_cache_holds_no_weights() {
+async fn each_replica_that_served_a_stripe_encodes_its_next_download_in_the_merge_if_the_cache_holds_no_weights() {
     let mut cluster = Cluster::start(NodeResources { buffer_memory_bytes: 0, ..Default::default() }).await;
-    let (shards, stores) = (cluster.shards.clone(), cluster.stores.clone());
-    let count_downloads = |node: usize, expected_hash| {
-        let keys = stores[node].list_keys().into_iter();
-        keys.filter(|key| matches!(key, BlobKey::Download { hash, .. } if *hash == expected_hash)).count()
-    };
-    let (mut held, mut held_precision) = (None, None);
-    for _ in 0..3 {
-        let (hash, format) = (cluster.get_expert_hash(), WeightsFormat::Quantized);
-        let is_ready = || held.is_none() || (0..3).all(|node| count_downloads(node, hash) == 1);
-        wait_until("each replica has stored the download", is_ready).await;
-        let request = DownloadRequest { format, held_precision, accepts_planes: true, ..create_request(hash, held) };
-        let mut responses = Vec::new();
-        for shard in &shards {
-            responses.push(shard.downloads.read_weights(request).await.unwrap());
-        }
-        assert!(responses.iter().all(|response| *response == responses[0]));
-        let stored_key = stores[0]
-            .list_keys()
-            .into_iter()
-            .find(|key| matches!(key, BlobKey::Download { hash: other, .. } if *other == hash));
-        if held.is_some() {
-            assert_eq!(stores[0].get(&stored_key.unwrap()).await.as_ref(), Some(&responses[0]));
-        }
-        let precision = Precision(u64::from_le_bytes(responses[0][32..40].try_into().unwrap()));
-        (held, held_precision) = (Some(hash), Some(precision));
-        cluster.run_round().await;
+    let (held, format) = (cluster.get_expert_hash(), WeightsFormat::Quantized);
+    let mut request = DownloadRequest { format, accepts_planes: true, ..create_request(held, None) };
+    for shard in &cluster.shards {
+        let response = shard.downloads.read_weights(request).await.unwrap();
+        request.held_precision = Some(Precision(u64::from_le_bytes(response[32..40].try_into().unwrap())));
+    }
+    let submission = cluster.upload_submission("a", 5, 0.25).await;
+    cluster.commit_submission(&submission).await;
+    let (round, stores) = (cluster.close_round(), cluster.stores.clone());
+    let is_new_download = |key: &BlobKey| matches!(key, BlobKey::Download { hash, .. } if *hash != held);
+    wait_until("each replica stores it", || stores.iter().all(|it| it.list_keys().iter().any(is_new_download))).await;
+    cluster.publish_round(round, &[&submission]).await;
+    (request.hash, request.held) = (cluster.get_expert_hash(), Some(held));
+    for (shard, store) in cluster.shards.iter().zip(&stores) {
+        let key = store.list_keys().into_iter().find(is_new_download).unwrap();
+        let marker = Bytes::from(vec![7; 64]);
+        store.remove(&key);
+        store.put(key, Hash::compute(&marker), marker.clone()).await.unwrap();
+        assert_eq!(shard.downloads.read_weights(request).await.unwrap(), marker, "it was encoded again");
     }
 }
 
