@@ -19,7 +19,7 @@ use moefed_protocol::privacy::{DeclaredNoise, PrivacyDeclaration, PrivacyMode};
 use moefed_protocol::*;
 use moefed_rpc::{Rpc, build_response};
 use moefed_server::{LedgerView, LocalChunkLists, Shard, SubmissionKey};
-use moefed_store::{Store, StoreOptions};
+use moefed_store::{BlobKey, Store, StoreOptions};
 use moefed_test_cluster::{
     CLUSTER_ID, OPERATOR, build_cluster_spec, build_node_spec, list_node_specs, parse_node_index,
 };
@@ -218,7 +218,9 @@ impl Cluster {
             cluster.shards[0].uploads.import_weights(stripe, hash_weights(weights), data).await.unwrap();
         }
         cluster.apply_operation(Operation::OpenCluster);
-        wait_until("the import is complete", || cluster.stores.iter().all(|store| store.list_keys().len() == 3)).await;
+        let count_weights =
+            |store: &Store| store.list_keys().iter().filter(|key| matches!(key, BlobKey::Weights { .. })).count();
+        wait_until("the import is complete", || cluster.stores.iter().all(|store| count_weights(store) == 3)).await;
         cluster
     }
 

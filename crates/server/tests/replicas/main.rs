@@ -369,13 +369,15 @@ async fn each_replica_that_served_a_stripe_encodes_its_next_download_in_the_merg
     let submission = cluster.upload_submission("a", 5, 0.25).await;
     cluster.commit_submission(&submission).await;
     let (round, stores) = (cluster.close_round(), cluster.stores.clone());
-    let is_new_download = |key: &BlobKey| matches!(key, BlobKey::Download { hash, .. } if *hash != held);
+    let is_new_download =
+        |key: &BlobKey| matches!(key, BlobKey::Download { stripe: EXPERT_STRIPE, hash, .. } if *hash != held);
     wait_until("each replica stores it", || stores.iter().all(|it| it.list_keys().iter().any(is_new_download))).await;
     cluster.publish_round(round, &[&submission]).await;
     (request.hash, request.held) = (cluster.get_expert_hash(), Some(held));
     for (shard, store) in cluster.shards.iter().zip(&stores) {
         let key = store.list_keys().into_iter().find(is_new_download).unwrap();
         let marker = Bytes::from(vec![7; 64]);
+        wait_until("its write has ended", || !shard.replica.cache.contains_key(&key)).await;
         store.remove(&key);
         store.put(key, Hash::compute(&marker), marker.clone()).await.unwrap();
         assert_eq!(shard.downloads.read_weights(request).await.unwrap(), marker, "it was encoded again");
