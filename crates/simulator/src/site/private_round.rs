@@ -67,7 +67,7 @@ impl SimulatedSite<'_> {
         let release = self.planner.lock().plan_release(&submission.tokens, window);
         let follows_plan = submission.finish_before_close_seconds.is_some_and(|seconds| seconds >= 0.0);
         let release_at = match submission.finish_before_close_seconds {
-            _ if follows_plan => started_at + Duration::from_secs_f64(release.release_seconds),
+            _ if follows_plan => started_at + Duration::from_secs_f64(release.release_seconds.max(0.0)),
             // The workload makes this site late.
             Some(seconds) => {
                 let upload_duration = Duration::from_secs_f64(release.upload.link_seconds);
