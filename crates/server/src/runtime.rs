@@ -12,13 +12,18 @@ use moefed_platform::{HttpsOptions, HttpsTransport, OsFileSystem};
 use moefed_protocol::NodeId;
 use moefed_protocol::config::{CertificateFiles, NodeConfig};
 use tokio::net::TcpListener;
+use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::memory_limit::apply_memory_budget;
 use crate::{Node, NodeError};
 
 /// Serves until SIGTERM or SIGINT. It then drains the node, unless a second signal follows.
-pub async fn run_node(mut config: NodeConfig) -> Result<(), NodeError> {
+///
+/// The clients' connections and requests run on `api_runtime`. However many there are, no task of the ledger, the
+/// heartbeats or a publication waits in their queue.
+pub async fn run_node(mut config: NodeConfig, api_runtime: Handle) -> Result<(), NodeError> {
     enable_exit_on_panic();
     apply_memory_budget(&mut config);
     let listen_for = |kind| signal(kind).map_err(|source| NodeError::Io { action: "handle signals".into(), source });
@@ -36,6 +41,7 @@ pub async fn run_node(mut config: NodeConfig) -> Result<(), NodeError> {
         ca_file: Some(config.ca_file.clone()),
         client_identity: Some((peer_tls.certificate_file.clone(), peer_tls.key_file.clone())),
         use_proxy_environment: false,
+        control_runtime: Some(Handle::current()),
         ..HttpsOptions::default()
     })?;
     let (node_id, api_address, peer_address) = (config.node_id, config.api_listen_address, config.peer_listen_address);
@@ -48,11 +54,13 @@ pub async fn run_node(mut config: NodeConfig) -> Result<(), NodeError> {
         }
         result = Node::start(config, Arc::new(OsFileSystem), Arc::new(transport)) => result?,
     };
-    let (api_listener, peer_listener) = (bind_listener(api_address).await?, bind_listener(peer_address).await?);
+    let api_listener = api_runtime.spawn(bind_listener(api_address)).await.expect("a panic ends the process")?;
+    let peer_listener = bind_listener(peer_address).await?;
     tracing::info!(%node_id, %api_address, %peer_address, release = env!("CARGO_PKG_VERSION"), "node started");
     // A client repeats a failed request on the other nodes, so an exit after its panic would stop all of them.
     let api_router =
         node.get_api_router().layer(from_fn(|request: Request, next: Next| tolerate_panics(next.run(request))));
+    let api_server = AbortOnDropHandle::new(api_runtime.spawn(serve_https(api_listener, api_tls, api_router)));
     let stop_node = async {
         wait_for_signal().await;
         tracing::info!(%node_id, "draining the node");
@@ -66,7 +74,7 @@ pub async fn run_node(mut config: NodeConfig) -> Result<(), NodeError> {
         biased;
         () = stop_node => {}
         result = serve_https(peer_listener, peer_tls, node.get_peer_router()) => result?,
-        result = serve_https(api_listener, api_tls, api_router) => result?,
+        result = api_server => result.expect("a panic ends the process")?,
     }
     prepare_exit(node_id);
     Ok(())

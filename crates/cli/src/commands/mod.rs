@@ -141,14 +141,18 @@ fn block_on_command(context: &Context, command: impl Future<Output = Result<Exit
     })
 }
 
-fn block_on(command: impl Future<Output = Result<ExitStatus>>) -> Result<ExitStatus> {
-    let worker_count = get_core_count().min(MAX_WORKER_COUNT);
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(worker_count)
+fn create_runtime(thread_name: &str) -> std::io::Result<tokio::runtime::Runtime> {
+    tokio::runtime::Builder::new_multi_thread()
+        .thread_name(thread_name)
+        .worker_threads(get_core_count().min(MAX_WORKER_COUNT))
         .max_blocking_threads(get_core_count() + MAX_FILE_THREAD_COUNT)
         .thread_keep_alive(THREAD_KEEP_ALIVE)
         .enable_all()
-        .build()?;
+        .build()
+}
+
+fn block_on(command: impl Future<Output = Result<ExitStatus>>) -> Result<ExitStatus> {
+    let runtime = create_runtime("moefed")?;
     let result = runtime.block_on(command);
     // Blocking work that the command abandoned, such as a DNS lookup, must not delay the exit.
     runtime.shutdown_background();

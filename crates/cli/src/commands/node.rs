@@ -20,7 +20,9 @@ impl NodeCommand {
     pub async fn run(self) -> Result<ExitStatus> {
         let mut config: NodeConfig = load_config(&self.config)?;
         config.resolve_paths(self.config.parent().unwrap_or(Path::new("")));
-        moefed_server::run_node(config).await?;
-        Ok(ExitStatus::Success)
+        let api_runtime = super::create_runtime("api")?;
+        let result = moefed_server::run_node(config, api_runtime.handle().clone()).await;
+        api_runtime.shutdown_background();
+        Ok(result.map(|()| ExitStatus::Success)?)
     }
 }

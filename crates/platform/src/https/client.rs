@@ -19,6 +19,7 @@ use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
 use hyper::client::conn::{http1, http2};
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::time::Instant;
 
 use super::connector::{Connector, HttpsOptions, RequestSender};
@@ -54,12 +55,14 @@ pub struct HttpsTransport {
     connector: Arc<Connector>,
     sessions: Mutex<HashMap<(Authority, Lane), Vec<PoolEntry>>>,
     max_response_bytes: usize,
+    control_runtime: Option<Handle>,
 }
 
 impl HttpsTransport {
     pub fn new(options: HttpsOptions) -> Result<Self, HttpsSetupError> {
         let connector = Arc::new(Connector::new(&options)?);
-        Ok(Self { connector, sessions: Mutex::default(), max_response_bytes: options.max_response_bytes })
+        let HttpsOptions { max_response_bytes, control_runtime, .. } = options;
+        Ok(Self { connector, sessions: Mutex::default(), max_response_bytes, control_runtime })
     }
 
     /// Fails if the environment selects an invalid proxy for `address`.
@@ -93,8 +96,9 @@ impl HttpsTransport {
             return attempt.clone();
         }
         let (connector, uri) = (self.connector.clone(), uri.clone());
+        let runtime = self.control_runtime.clone().filter(|_| lane != Lane::Bulk).unwrap_or_else(Handle::current);
         // The attempt outlives its callers: one whose timeout is shorter than a handshake still connects on a retry.
-        let task = tokio::spawn(async move {
+        let task = runtime.spawn(async move {
             Ok(match connector.open_connection(&uri, lane).await? {
                 RequestSender::Http2(sender, liveness) => Session::Http2(sender, liveness),
                 RequestSender::Http1(sender) => Session::Http1(Arc::new(Mutex::new(vec![(sender, Instant::now())]))),

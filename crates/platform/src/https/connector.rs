@@ -57,6 +57,8 @@ pub struct HttpsOptions {
     pub link: Option<Arc<Link>>,
     /// A longer response body fails the request.
     pub max_response_bytes: usize,
+    /// Runs the connections of every lane but `Bulk`, whichever runtime opens them.
+    pub control_runtime: Option<tokio::runtime::Handle>,
 }
 
 impl Default for HttpsOptions {
@@ -67,6 +69,7 @@ impl Default for HttpsOptions {
             use_proxy_environment: false,
             link: None,
             max_response_bytes: 256 << 20,
+            control_runtime: None,
         }
     }
 }
