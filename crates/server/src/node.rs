@@ -20,7 +20,7 @@ use crate::data_path::DataPathMonitor;
 use crate::expert_advice::RecentRounds;
 use crate::hold_requests::HoldRequests;
 use crate::idle_sites::RecentSyncs;
-use crate::load::Load;
+use crate::load::{ApiLag, Load};
 use crate::peer_filter::PeerFilter;
 use crate::replicated_ledger::ReplicatedLedger;
 use crate::request_metrics::RequestMetrics;
@@ -41,6 +41,7 @@ pub(crate) struct NodeComponents {
     pub known_expiries: KnownExpiries,
     pub shutdown: Shutdown,
     pub data_path: DataPathMonitor,
+    pub api_lag: ApiLag,
     /// The start of [`crate::probes::NodeReport::write_blocked_duration`].
     pub write_blocked_since: parking_lot::Mutex<Option<tokio::time::Instant>>,
     /// The studies that run on this node.

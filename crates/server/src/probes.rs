@@ -218,7 +218,9 @@ pub(crate) fn build_report(context: &NodeContext) -> NodeReport {
         capacity: context.config.capacity.unwrap_or_default(),
         feature_level: FeatureLevel::LATEST.into(),
         digest: *context.ledger.latest_digest.lock(),
-        load: context.ledger.read(|ledger| context.load.build_report(ledger, has_stalled_barrier, round_trip)),
+        load: context.api_lag.amend_report(
+            context.ledger.read(|ledger| context.load.build_report(ledger, has_stalled_barrier, round_trip)),
+        ),
         is_stopping: context.shutdown.has_begun(),
         blocking_replicas: context.shard.list_blocking_replicas(),
     };

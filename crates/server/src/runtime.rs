@@ -73,6 +73,7 @@ pub async fn run_node(mut config: NodeConfig, api_runtime: Handle) -> Result<(),
     tokio::select! {
         biased;
         () = stop_node => {}
+        () = node.context.api_lag.measure_lag(&api_runtime) => {}
         result = serve_https(peer_listener, peer_tls, node.get_peer_router()) => result?,
         result = api_server => result.expect("a panic ends the process")?,
     }

@@ -103,6 +103,7 @@ impl Node {
             known_expiries: Default::default(),
             shutdown: Default::default(),
             data_path: Default::default(),
+            api_lag: Default::default(),
             write_blocked_since: Default::default(),
             study_contexts: Default::default(),
             config,

@@ -199,11 +199,14 @@ impl Endpoints {
     }
 
     pub fn is_up(&self, index: EndpointIndex) -> bool {
-        let entry = &self.entries[index];
-        let is_reported_down = self.reported_down.as_ref().is_some_and(|(reported_at, nodes)| {
-            entry.node.is_some_and(|node| nodes.contains(&node)) && reported_at.elapsed() < REPORT_LIFETIME
-        });
-        entry.failed_at.is_none() && !is_reported_down
+        self.entries[index].failed_at.is_none() && !self.is_reported_down(index)
+    }
+
+    pub fn is_reported_down(&self, index: EndpointIndex) -> bool {
+        self.reported_down.as_ref().is_some_and(|(reported_at, nodes)| {
+            self.entries[index].node.is_some_and(|node| nodes.contains(&node))
+                && reported_at.elapsed() < REPORT_LIFETIME
+        })
     }
 
     /// Returns whether the cluster reports the endpoint's node as slow, or this client has found it so.

@@ -135,7 +135,7 @@ impl Connection {
                 (self.endpoints.lock(), references[..asked_count].iter().copied().chain([suspect]));
             Vec::from_iter(asked.filter(|endpoint| !endpoints.has_answered_since(*endpoint, started_at)))
         };
-        if list_silent().is_empty() || self.is_uplink_saturated(reference).await {
+        if list_silent().is_empty() || self.is_overloaded() || self.is_uplink_saturated(reference).await {
             return;
         }
         for endpoint in list_silent() {

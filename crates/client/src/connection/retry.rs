@@ -167,10 +167,7 @@ impl RequestDriver<'_> {
     /// Returns whether `attempt` is an upload to a node that a repetition would have to wait for too.
     fn is_at_required_replica(&self, attempt: &Attempt) -> bool {
         let stripe = self.request.stripe.filter(|_| self.request.get_direction() == Some(Direction::Upload));
-        stripe.is_some_and(|stripe| {
-            self.connection.is_overloaded()
-                || self.connection.endpoints.lock().is_needed_for_majority(attempt.endpoint, stripe)
-        })
+        stripe.is_some_and(|stripe| self.connection.endpoints.lock().is_needed_for_majority(attempt.endpoint, stripe))
     }
 
     fn get_hedge_delay(&self, attempt: &Attempt) -> Duration {
@@ -186,6 +183,7 @@ impl RequestDriver<'_> {
             request_timeout: self.connection.options.timeout,
             hedge_count: self.hedge_count,
             is_at_required_replica,
+            is_overloaded: self.connection.is_overloaded(),
             delivery_age: endpoints.get_delivery_age(attempt.endpoint),
         })
     }
@@ -195,7 +193,8 @@ impl RequestDriver<'_> {
     fn begin_early_hedge(&mut self) -> Option<EndpointIndex> {
         let ([attempt], 0) = (&self.attempts[..], self.hedge_count) else { return None };
         let is_newly_slow = !attempt.was_slow && self.connection.endpoints.lock().is_slow(attempt.endpoint);
-        if (is_newly_slow || self.request.get_direction().is_some()) && !self.is_at_required_replica(attempt) {
+        let may_gain = !self.connection.is_overloaded() && !self.is_at_required_replica(attempt);
+        if (is_newly_slow || self.request.get_direction().is_some()) && may_gain {
             let idle_duration = self.link.lock().get_idle_duration(Instant::now()) - attempt.initial_idle_duration;
             self.early_hedge = self.connection.begin_early_hedge(
                 self.request.stripe,
@@ -283,10 +282,6 @@ impl RequestDriver<'_> {
     fn check_attempts(&mut self) {
         let now = Instant::now();
         let is_overloaded = self.connection.is_overloaded();
-        // An overloaded node misses probes and heartbeats for as long as it delays transfers.
-        let max_silence = is_overloaded.then(|| self.link.lock().max_lifetime);
-        let is_silence_expected =
-            !self.request.server_wait.is_zero() || (is_overloaded && self.request.get_direction().is_some());
         for mut attempt in std::mem::take(&mut self.attempts) {
             let sent_bytes = attempt.progress.sent_bytes.load(Ordering::Relaxed);
             let received_bytes = attempt.progress.received_bytes.load(Ordering::Relaxed);
@@ -316,10 +311,10 @@ impl RequestDriver<'_> {
                 }
             }
             let is_down = attempt.was_up
-                && max_silence.is_none_or(|duration| !endpoints.has_answered_since(attempt.endpoint, now - duration))
                 && !endpoints.is_up(attempt.endpoint)
+                && (!is_overloaded || endpoints.is_reported_down(attempt.endpoint))
                 && !endpoints.list_references(attempt.endpoint).is_empty();
-            let probe_delay = compute_probe_delay(is_silence_expected, endpoints.get_round_trip());
+            let probe_delay = compute_probe_delay(!self.request.server_wait.is_zero(), endpoints.get_round_trip());
             // No node answers before it has the whole body, and a large one takes longer than `probe_delay`.
             let is_silent = (attempt.progressed_at.elapsed() + self.get_check_interval())
                 .min(attempt.started_at.elapsed())
@@ -340,8 +335,11 @@ impl RequestDriver<'_> {
                 self.record_failure(cause, None);
                 continue;
             }
-            if is_silent {
-                self.connection.start_probe(attempt.endpoint);
+            // The latencies of overloaded nodes differ too much for a comparison, so only the cluster's view counts.
+            match (is_silent, is_overloaded) {
+                (true, true) => self.connection.start_health_check(attempt.endpoint),
+                (true, false) => self.connection.start_probe(attempt.endpoint),
+                (false, _) => {}
             }
             self.attempts.push(attempt);
         }

@@ -13,7 +13,7 @@ const MIN_BACKOFF: Duration = Duration::from_millis(40);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
 const MAX_RETRY_HINT: Duration = Duration::from_secs(60);
 const PROBE_DELAY: Duration = Duration::from_millis(200);
-/// Replaces it if silence is expected: during a long poll, and for a transfer to an overloaded cluster.
+/// Replaces it during a long poll.
 const LONG_PROBE_DELAY: Duration = Duration::from_millis(650);
 /// After another node has answered a probe, the silent one gets this long, plus the round trips of a new connection.
 const PROBE_GRACE_DURATION: Duration = Duration::from_millis(350);
@@ -24,6 +24,8 @@ const HEDGE_DELAY: Duration = Duration::from_secs(1);
 const REQUIRED_REPLICA_DELAY_FACTOR: u32 = 4;
 /// Replaces it while that node completes no other transfer, because it may be cut off from its peers.
 const STALLED_REPLICA_DELAY_FACTOR: u32 = 2;
+/// Replaces both for every request to an overloaded cluster, which a repetition would only load further.
+const OVERLOAD_DELAY_FACTOR: u32 = 32;
 /// The link explains no longer silence. Before a set's first delivery its rate is unknown, and a connection that a
 /// firewall has discarded would otherwise hold a window of bytes for many minutes.
 const MAX_LINK_DELAY: Duration = Duration::from_secs(45);
@@ -47,6 +49,7 @@ pub(crate) struct HedgeInputs {
     pub hedge_count: u32,
     /// A repetition would wait for the same node, or in a queue as long.
     pub is_at_required_replica: bool,
+    pub is_overloaded: bool,
     /// Since the attempt's node last completed a transfer.
     pub delivery_age: Option<Duration>,
 }
@@ -58,7 +61,8 @@ pub(crate) fn compute_hedge_delay(inputs: HedgeInputs) -> Duration {
         (true, _) => STALLED_REPLICA_DELAY_FACTOR,
     } << inputs.hedge_count.min(6);
     // Even with a short timeout, a request reaches every replica before it fails.
-    let node_delay = (HEDGE_DELAY * factor).min(inputs.request_timeout / (MAX_TRIED_ENDPOINTS as u32 + 1));
+    let node_factor = if inputs.is_overloaded { OVERLOAD_DELAY_FACTOR.max(factor) } else { factor };
+    let node_delay = (HEDGE_DELAY * node_factor).min(inputs.request_timeout / (MAX_TRIED_ENDPOINTS as u32 + 1));
     let link_delay = 4 * inputs.round_trip
         + PEER_ROUND_TRIPS * inputs.peer_round_trip
         + (2 * inputs.queue_duration).min(MAX_LINK_DELAY);
@@ -76,8 +80,8 @@ pub(crate) fn compute_probe_tolerance(reference_latency: Duration) -> Duration {
 }
 
 /// Returns for how long a node with an outstanding request may send nothing before it is probed.
-pub(crate) fn compute_probe_delay(is_silence_expected: bool, round_trip: Duration) -> Duration {
-    2 * round_trip + if is_silence_expected { LONG_PROBE_DELAY } else { PROBE_DELAY }
+pub(crate) fn compute_probe_delay(is_long_poll: bool, round_trip: Duration) -> Duration {
+    2 * round_trip + if is_long_poll { LONG_PROBE_DELAY } else { PROBE_DELAY }
 }
 
 /// Returns how long a probed node gets after another has answered within `reference_latency`.

@@ -32,8 +32,6 @@ pub(crate) struct LinkEstimate {
     delivered_bytes: u64,
     pub delivered_at: Option<Instant>,
     pub in_flight_bytes: u64,
-    /// The longest duration of a transfer in the current set.
-    pub max_lifetime: Duration,
     /// The limit on bytes in flight that refusals have set in the current set of transfers.
     pub max_window_bytes: u64,
     /// The longest between the nodes that copy this direction's payloads.
@@ -64,7 +62,6 @@ impl LinkEstimate {
             delivered_bytes: 0,
             delivered_at: None,
             in_flight_bytes: 0,
-            max_lifetime: Duration::ZERO,
             max_window_bytes: u64::MAX,
             peer_round_trip: Duration::ZERO,
             low_memory_at: None,
@@ -115,7 +112,7 @@ impl LinkEstimate {
     /// set overestimate the rate, and the first transfers may still be waiting for their data.
     /// Also removes the limit that refusals have set.
     pub fn begin_period(&mut self, now: Instant) {
-        (self.max_window_bytes, self.max_lifetime) = (u64::MAX, Duration::ZERO);
+        self.max_window_bytes = u64::MAX;
         (self.previous_peak, self.current_peak, self.period_started_at) = (self.get_peak_rate(), 0.0, now);
     }
 
@@ -162,7 +159,6 @@ impl LinkEstimate {
         self.delivered_bytes += byte_count;
         self.delivered_at = Some(now);
         let lifetime = (now - start.time).max(MIN_LIFETIME);
-        self.max_lifetime = self.max_lifetime.max(lifetime);
         let sample = (self.delivered_bytes - start.delivered_bytes) as f64 / lifetime.as_secs_f64();
         self.current_peak = self.current_peak.max(sample);
         if now - self.period_started_at >= SAMPLE_PERIOD {

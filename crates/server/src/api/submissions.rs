@@ -44,6 +44,8 @@ const MAX_SEARCHED_HISTORY_COUNT: usize = 16;
 const RESUME_CHECK_DURATION: std::time::Duration = std::time::Duration::from_millis(1500);
 /// How long a chunk waits for its submission's begin, which the site may have sent at the same time.
 const BEGIN_TIMEOUT: Duration = Duration::from_millis(500);
+/// Follows it in an overloaded cluster, where a refused chunk would only be sent again.
+const DELAYED_BEGIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a begin waits for the disk space that other uploads reserve.
 const MAX_SPACE_WAIT: Duration = Duration::from_secs(4);
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -396,7 +398,12 @@ pub(super) async fn upload_chunk(
         Ok(manifest) => manifest,
         Err(_) => {
             let _reservation = reserve_ledger_wait(&context, &caller.name, &parts)?;
-            context.ledger.read_or_wait(BEGIN_TIMEOUT, find_manifest).await?
+            match context.ledger.read_or_wait(BEGIN_TIMEOUT, find_manifest).await {
+                Err(_) if context.load.get_state().is_overloaded => {
+                    context.ledger.read_or_wait(DELAYED_BEGIN_TIMEOUT, find_manifest).await?
+                }
+                result => result?,
+            }
         }
     };
     let _request_token = context.upload_activity.record_request(id);

@@ -4,6 +4,7 @@
 //! every node, so a successor continues from it. The state is in memory only, and affects timing, never a result.
 //! journal/close-delay.md and journal/load-plan.md have the measurements.
 
+mod api_lag;
 mod barriers;
 mod close;
 mod decoding_shares;
@@ -25,6 +26,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+pub(crate) use self::api_lag::ApiLag;
 pub(crate) use self::barriers::BarrierTracker;
 pub(crate) use self::close::should_delay_close;
 use self::decoding_shares::DecodingShares;
@@ -52,7 +54,7 @@ pub(crate) struct LoadReport {
     pub stored_bytes: u64,
     /// The part of `stored_bytes` that waited long for its majority. It is `None` before release 0.3.1.
     pub delayed_bytes: Option<u64>,
-    /// A chunk has recently waited long for its majority.
+    /// A chunk has recently waited long for its majority, or a request to be read.
     pub has_delayed_chunks: bool,
     /// A read barrier is overdue or has failed. It is false before release 0.3.1.
     pub has_stalled_barrier: bool,

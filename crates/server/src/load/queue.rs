@@ -13,11 +13,11 @@ use tokio::time::Instant;
 use super::Condition;
 
 /// A healthy node works on a request for a few tens of milliseconds.
-const MAX_PROCESSING_DURATION: Duration = Duration::from_millis(200);
+pub(super) const MAX_PROCESSING_DURATION: Duration = Duration::from_millis(200);
 /// A commit takes up to this many round trips between nodes, and so does a copy on a connection that has been idle.
 const ROUND_TRIPS_PER_REQUEST: u32 = 5;
 /// Spans the intervals in which an overloaded node happens to have no request.
-const DELAY_LIFETIME: Duration = Duration::from_secs(3);
+pub(super) const DELAY_LIFETIME: Duration = Duration::from_secs(3);
 
 /// Returns the age from which a request counts as delayed. `round_trip` is that of the node's farthest peer.
 fn compute_max_healthy_age(round_trip: Duration) -> Duration {
