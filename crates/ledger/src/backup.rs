@@ -91,7 +91,7 @@ impl Ledger {
             named_studies: (self.studies.by_index.values().filter(|study| study.is_open()))
                 .map(|study| study.get_study_name().into())
                 .collect(),
-            site_sizes: (self.feature_level >= FeatureLevel::V3).then(|| self.site_sizes.clone()),
+            site_sizes: (self.feature_level >= FeatureLevel::V3).then(|| (*self.site_sizes).clone()),
         })
     }
 

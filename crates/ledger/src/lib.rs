@@ -32,6 +32,7 @@ pub mod placement;
 pub mod plan;
 pub mod planner;
 mod privacy;
+mod ranked_sizes;
 mod receipts;
 mod reservations;
 mod restore;

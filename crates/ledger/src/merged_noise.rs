@@ -12,7 +12,9 @@ use moefed_protocol::privacy::{MergedNoise, NoisySum};
 use moefed_protocol::{ExpertIndex, FeatureLevel, Version};
 
 use crate::Ledger;
+use crate::accounts::Accounts;
 use crate::privacy::PrivateStep;
+use crate::shared::Shared;
 
 /// The factor by which a round's noise may exceed the planned one if the largest contributors miss the round.
 const ABSENCE_TOLERANCE: f64 = 3.0;
@@ -36,6 +38,11 @@ struct PeerStep {
 pub struct PrivateSteps {
     /// The latest version and the open round.
     versions: [Version; 2],
+    /// With `accounts`, it covers every change of who is a site of the study.
+    action_count: u64,
+    accounts: Shared<Accounts>,
+    /// The open round's commits, each of which changes at most one step.
+    commit_count: usize,
     reservations: Vec<Reservation>,
     steps: BTreeMap<String, PeerStep>,
 }
@@ -87,6 +94,10 @@ impl Ledger {
         self.get_round(self.open_round).map_or(&[], |round| &round.reservations)
     }
 
+    fn count_open_commits(&self) -> usize {
+        self.get_round(self.open_round).map_or(0, |round| round.submissions.len())
+    }
+
     fn iterate_peer_steps(&self) -> impl Iterator<Item = (&String, PeerStep)> {
         let first_pooled_round = self.latest_version.max(self.get_republished_version().get_next());
         self.privacy.last_steps.iter().map(move |(site, step)| {
@@ -103,6 +114,9 @@ impl Ledger {
     pub fn copy_private_steps(&self) -> PrivateSteps {
         PrivateSteps {
             versions: [self.latest_version, self.open_round],
+            action_count: self.get_action_count(),
+            accounts: self.accounts.create_copy(),
+            commit_count: self.count_open_commits(),
             reservations: self.get_open_reservations().to_vec(),
             steps: self.iterate_peer_steps().map(|(site, step)| (site.clone(), step)).collect(),
         }
@@ -164,18 +178,12 @@ impl NoiseEstimator {
 
     /// Returns whether this estimator stands for `ledger`. Below [`SITES_PER_OUTDATED_STEP`] sites it must be exact.
     pub fn is_current(&self, ledger: &Ledger) -> bool {
-        let PrivateSteps { versions, reservations, steps } = &self.basis;
-        let is_unchanged = |(site, peer): &(&String, PeerStep)| {
-            steps.get(*site).is_some_and(|known| {
-                Arc::ptr_eq(&known.step, &peer.step)
-                    && (known.is_expected, known.is_pooled) == (peer.is_expected, peer.is_pooled)
-            })
-        };
+        let PrivateSteps { versions, action_count, accounts, commit_count, reservations, steps } = &self.basis;
         let site_count = steps.len().max(ledger.privacy.last_steps.len());
-        *versions == [ledger.latest_version, ledger.open_round]
+        (*versions, *action_count) == ([ledger.latest_version, ledger.open_round], ledger.get_action_count())
+            && accounts.is_copy_of(&ledger.accounts)
             && reservations == ledger.get_open_reservations()
-            && site_count - ledger.iterate_peer_steps().filter(is_unchanged).count()
-                <= site_count / SITES_PER_OUTDATED_STEP
+            && ledger.count_open_commits().abs_diff(*commit_count) <= site_count / SITES_PER_OUTDATED_STEP
     }
 
     /// Counts only private steps: the caller's last one, and those of the other sites that are expected.

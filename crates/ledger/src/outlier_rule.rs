@@ -92,6 +92,13 @@ impl Peers {
         self
     }
 
+    pub fn scale_to_rates(self, rates: Option<[f64; 2]>) -> Self {
+        match rates {
+            Some([rate, default_rate]) => self.scale_to_rate(rate, default_rate),
+            None => self,
+        }
+    }
+
     /// Returns the `learning_rate` at which the peers' RMS per unit of rate gives their RMS reference.
     fn find_reference_rate(&self, min_index: usize) -> Option<f64> {
         let max_rate = self.0.iter().filter_map(|peer| peer.learning_rate).reduce(f64::max)?;
@@ -142,6 +149,7 @@ impl Peers {
 }
 
 /// Peers of one kind in sorted order, so that the references without any one of them take constant time.
+#[derive(Clone, Debug)]
 pub(crate) struct RankedPeers {
     kinds: [bool; 2],
     peer_count: usize,
@@ -157,6 +165,15 @@ fn get_without<T: Copy + PartialOrd>(values: &[T], index: usize, excluded: Optio
     values.get(index + usize::from(is_shifted)).copied()
 }
 
+fn insert_descending<T: PartialOrd>(values: &mut Vec<T>, value: T) {
+    values.insert(values.partition_point(|other| *other > value), value);
+}
+
+/// `value` must exist.
+fn remove_descending<T: PartialOrd>(values: &mut Vec<T>, value: T) {
+    values.remove(values.partition_point(|other| *other > value));
+}
+
 impl RankedPeers {
     pub fn new(peers: &Peers) -> Self {
         let mut values = MEASURES.map(|measure| peers.list_positive_values(measure));
@@ -166,7 +183,25 @@ impl RankedPeers {
         Self { kinds: peers.list_kinds(), peer_count: peers.0.len(), values, acknowledged_counts }
     }
 
-    /// `excluded` has at most one of the peers. Returns `None` if so few remain that [`Peers::select`] would add others.
+    pub fn insert_peers(&mut self, peers: &Peers) {
+        self.peer_count += peers.0.len();
+        self.kinds = std::array::from_fn(|index| self.kinds[index] || peers.list_kinds()[index]);
+        self.update_values(peers, insert_descending, insert_descending);
+    }
+
+    pub fn remove_peers(&mut self, peers: &Peers) {
+        self.peer_count -= peers.0.len();
+        self.update_values(peers, remove_descending, remove_descending);
+    }
+
+    fn update_values(&mut self, peers: &Peers, update: fn(&mut Vec<f64>, f64), update_counts: fn(&mut Vec<u64>, u64)) {
+        for (values, measure) in self.values.iter_mut().zip(MEASURES) {
+            peers.list_positive_values(measure).into_iter().for_each(|value| update(values, value));
+        }
+        peers.iterate_acknowledged_counts().for_each(|count| update_counts(&mut self.acknowledged_counts, count));
+    }
+
+    /// `excluded` has at most one of the peers. Returns `None` unless enough remain to justify a refusal in any round.
     pub fn compute_references_without(&self, excluded: &Peers) -> Option<References> {
         let find_reference = |index: usize| {
             let (values, own_value) = (&self.values[index], excluded.list_positive_values(MEASURES[index]).pop());
@@ -174,7 +209,7 @@ impl RankedPeers {
             index.and_then(|index| get_without(values, index, own_value)).unwrap_or(0.0)
         };
         let max_count = get_without(&self.acknowledged_counts, 0, excluded.iterate_acknowledged_counts().next());
-        (self.peer_count - excluded.0.len() >= MIN_PEER_COUNT)
+        (self.peer_count - excluded.0.len() >= MIN_FIRST_PEER_COUNT)
             .then(|| References::new(self.kinds, std::array::from_fn(find_reference), max_count))
     }
 }
@@ -343,28 +378,7 @@ pub(crate) fn record_revert(sizes: &mut SiteSizes, target: Version) {
 
 #[cfg(test)]
 mod tests {
-    use moefed_protocol::Hash;
-
     use super::*;
-
-    /// Few distinct values, so that ties and zeros are common.
-    fn generate_sizes(seed: u64, site_count: u64) -> SiteSizes {
-        let generate_site = |index: u64| {
-            let draws = Hash::compute(&(seed << 32 | index).to_le_bytes()).0;
-            let [rms, group_rms, deviation] = [0, 1, 2].map(|index| f32::from(draws[index] % 5));
-            let (token_count, noise_deviation) = (u64::from(draws[3] % 7) * 137, (draws[4] < 128).then_some(deviation));
-            let size = SiteSize {
-                latest: SubmissionSize { token_count, rms, group_rms, noise_deviation },
-                is_acknowledged: draws[5] < 200,
-                age: (draws[6] % 3).into(),
-                has_earlier_round: true,
-                usual: None,
-                learning_rate: (draws[7] < 200).then_some(f64::from(1 + draws[7] % 3)),
-            };
-            (format!("site-{index}"), size)
-        };
-        SiteSizes { sites: (0..site_count).map(generate_site).collect(), ..SiteSizes::default() }
-    }
 
     #[test]
     fn undone_revert_does_not_give_one_sites_refused_figure_to_the_others() {
@@ -381,25 +395,5 @@ mod tests {
         restore_references(&mut sizes, Version(3));
         let references = Peers::select(&sizes, "faulty", |_| true).find_rms_references();
         assert_eq!(references, [f64::from(0.001f32); 2]);
-    }
-
-    #[test]
-    fn ranked_peers_give_the_references_of_each_sites_own_selection() {
-        let mut compared_count = 0;
-        for (seed, has_noise) in (0..1000).map(|seed| (seed, seed % 2 == 0)) {
-            let (sizes, is_comparable) =
-                (generate_sizes(seed, seed % 41), |it: &SubmissionSize| it.has_noise() == has_noise);
-            let ranked =
-                RankedPeers::new(&Peers::select_recent(sizes.sites.values(), is_comparable).scale_to_rate(2.0, 1.0));
-            for (site, size) in &sizes.sites {
-                let excluded = Peers::select_recent([size], is_comparable).scale_to_rate(2.0, 1.0);
-                if let Some(references) = ranked.compute_references_without(&excluded) {
-                    let peers = Peers::select(&sizes, site, is_comparable).scale_to_rate(2.0, 1.0);
-                    assert_eq!(references, peers.compute_references(), "{site} in seed {seed}");
-                    compared_count += 1;
-                }
-            }
-        }
-        assert!(compared_count > 10_000);
     }
 }

@@ -10,10 +10,8 @@ use moefed_protocol::magnitude::{SubmissionSize, UsualSize};
 use moefed_protocol::{FeatureLevel, ManifestSummary, Outlier, Settings, Version};
 
 use crate::Ledger;
-use crate::outlier_rule::{
-    Peers, RankedPeers, References, record_close, record_revert, record_submission, remove_departed_sites,
-    restore_references,
-};
+use crate::outlier_rule::{Peers, References, record_close, record_revert, remove_departed_sites, restore_references};
+use crate::ranked_sizes::PeerSelection;
 use crate::training_configs::find_learning_rate;
 
 /// A merged outlier is reported until this many further rounds have closed.
@@ -36,14 +34,6 @@ const MIN_PRIVATE_COUNT_REFERENCE: f64 = 1e4;
 pub(crate) struct Training {
     base_version: Version,
     declared_rate: Option<f64>,
-}
-
-/// Takes the result of [`Ledger::find_scaling_rates`].
-fn scale_peers(peers: Peers, rates: Option<[f64; 2]>) -> Peers {
-    match rates {
-        Some([rate, oldest_rate]) => peers.scale_to_rate(rate, oldest_rate),
-        None => peers,
-    }
 }
 
 impl Ledger {
@@ -72,7 +62,7 @@ impl Ledger {
     }
 
     /// Returns the reason to refuse a submission that is being committed, if there is one.
-    pub(crate) fn find_outlier(&self, site: &str, training: Training, size: &SubmissionSize) -> Option<Outlier> {
+    pub(crate) fn find_outlier(&mut self, site: &str, training: Training, size: &SubmissionSize) -> Option<Outlier> {
         let is_same_kind = |other: &SubmissionSize| other.has_noise() == size.has_noise();
         let usual = self.site_sizes.find_usual_size(site, size);
         let may_continue_rate = training.declared_rate.is_some()
@@ -80,10 +70,12 @@ impl Ledger {
                 previous.is_acknowledged && size.rms <= MAX_UNCHANGED_RMS_RATIO * previous.latest.rms
             })
             || self.is_usual_at_continued_rate(site, training.base_version, size);
-        let compare_size = |peers| {
-            let rates = self.find_scaling_rates(training, size, may_continue_rate);
-            self.compare_with_peers(&scale_peers(peers, rates).compute_references(), size, usual, 0.0)
-        };
+        let rates = self.find_scaling_rates(training, size, may_continue_rate);
+        if let Some(references) = self.site_sizes.compute_references(site, PeerSelection::new(size, rates)) {
+            return self.compare_with_peers(&references, size, usual, 0.0);
+        }
+        let compare_size =
+            |peers: Peers| self.compare_with_peers(&peers.scale_to_rates(rates).compute_references(), size, usual, 0.0);
         if let Break(outlier) = self.judge_submission(site, is_same_kind, compare_size) {
             return outlier;
         }
@@ -265,7 +257,7 @@ impl Ledger {
             let declared_rate = training.declared_rate.filter(|_| !size.has_noise());
             let learning_rate =
                 declared_rate.or_else(|| self.estimate_learning_rate(site, training.base_version, &size));
-            record_submission(&mut self.site_sizes, site, size, learning_rate, outlier.is_none());
+            self.site_sizes.record_submission(site, size, learning_rate, outlier.is_none());
         } else if outlier.is_none() {
             self.outlier_window.record_acknowledgement(self.open_round, size);
         }
@@ -276,28 +268,24 @@ impl Ledger {
         if self.feature_level < FeatureLevel::V3 {
             return;
         }
-        let (round, state) = (self.open_round, &self.rounds[&self.open_round]);
-        let mut rankings = BTreeMap::new();
-        let outliers = BTreeMap::from_iter(state.submissions.iter().filter_map(|id| {
-            let (record, sizes) = (&self.submissions[id], &self.site_sizes);
+        let (round, submissions) = (self.open_round, self.rounds[&self.open_round].submissions.clone());
+        let outliers = BTreeMap::from_iter(submissions.iter().filter_map(|id| {
+            let record = &self.submissions[id];
             let (site, size) = (&record.manifest.site, SubmissionSize::new(&record.manifest, record.magnitude));
             // The commit has replaced the site's previous RMS.
             let rates = self.find_scaling_rates(self.describe_training(&record.manifest), &size, true);
-            let is_same_kind = |other: &SubmissionSize| other.has_noise() == size.has_noise();
-            let rank_peers =
-                || RankedPeers::new(&scale_peers(Peers::select_recent(sizes.sites.values(), is_same_kind), rates));
-            let ranking =
-                rankings.entry((size.has_noise(), rates.map(|it| it.map(f64::to_bits)))).or_insert_with(rank_peers);
-            let own_size = scale_peers(Peers::select_recent(sizes.sites.get(site), is_same_kind), rates);
-            let peers = ranking.compute_references_without(&own_size).unwrap_or_else(|| {
-                let peers = Some(Peers::select(sizes, site, is_same_kind)).filter(|peers| !peers.is_empty());
-                scale_peers(peers.unwrap_or_else(|| Peers::select(sizes, site, |_| true)), rates).compute_references()
-            });
+            let peers =
+                self.site_sizes.compute_references(site, PeerSelection::new(&size, rates)).unwrap_or_else(|| {
+                    let peers = Peers::select(&self.site_sizes, site, |other| other.has_noise() == size.has_noise());
+                    let peers = if peers.is_empty() { Peers::select(&self.site_sizes, site, |_| true) } else { peers };
+                    peers.scale_to_rates(rates).compute_references()
+                });
             let outlier = self.compare_with_peers(&peers, &size, None, 0.0)?;
             (outlier.value > outlier.factor * self.limit_declared_noise(&size).noise_deviation.map_or(0.0, f64::from))
                 .then(|| (site.clone(), outlier))
         }));
-        let have_reservations_changed = !state.reservations.iter().eq(self.settings.iterate_reservations());
+        let have_reservations_changed =
+            !self.rounds[&round].reservations.iter().eq(self.settings.iterate_reservations());
         self.merged_outliers.insert(round, outliers);
         self.remove_expired_outliers(round);
         if self.feature_level >= FeatureLevel::V4 {

@@ -174,7 +174,7 @@ impl Ledger {
         self.merged_outliers = backup.merged_outliers.clone();
         self.repeat_actions(&restore.later_actions, archive);
         match &backup.site_sizes {
-            Some(site_sizes) => self.site_sizes = site_sizes.clone(),
+            Some(site_sizes) => *self.site_sizes = site_sizes.clone(),
             None if feature_level >= FeatureLevel::V4 && has_later_level_3_settings(restore) => {}
             None => self.migrate_outlier_factor(),
         }

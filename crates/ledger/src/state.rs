@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use moefed_protocol::admin::{Account, AccountSpec, Genesis, Role};
 use moefed_protocol::limits::{REPLICA_COUNT, validate_name};
-use moefed_protocol::magnitude::SiteSizes;
 use moefed_protocol::study::StudyMembers;
 use moefed_protocol::{
     ApiError, ErrorCode, FeatureLevel, Hash, ModelLayout, NodeId, NodeSpec, Outlier, Placement, RefusalReason,
@@ -24,6 +23,7 @@ use crate::manifests::ArchivedSubmission;
 use crate::outlier_window::OutlierWindow;
 use crate::placement::compute_initial_placement;
 use crate::privacy::PrivacyState;
+use crate::ranked_sizes::RankedSizes;
 use crate::receipts::create_duplicate_refusal;
 use crate::reservations::FormerReservations;
 use crate::rounds::Revert;
@@ -131,7 +131,7 @@ pub struct Ledger {
     #[serde(skip_serializing_if = "is_default")]
     pub(crate) outlier_window: OutlierWindow,
     #[serde(skip_serializing_if = "is_default")]
-    pub(crate) site_sizes: SiteSizes,
+    pub(crate) site_sizes: RankedSizes,
     /// By round, then by site.
     #[serde(skip_serializing_if = "is_default")]
     pub(crate) merged_outliers: BTreeMap<Version, BTreeMap<String, Outlier>>,
