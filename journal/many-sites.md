@@ -36,3 +36,9 @@ Among sites with equal rounded counts, those with the least noise are now assume
 With 2,000 sites of 25 experts and 1,024 pooled values, a call cost a node 130 ms of CPU time at 6c194703 and costs 6.7 ms now, with the
 ledger entry and a share of the build. The figures that were compared were equal. The check that the estimate is current is still
 linear in the sites, at two lookups for each.
+
+## The question for separate machines
+
+Do 12 nodes keep 6,000 private sites on time within 3 s of overhead, with the ledger's leader killed in the burst? And do they publish 73,752 stripes
+of 400 sites within 1 s? On one machine the sites' own CPU wait was a third of the overhead at 1,500 sites, and all nodes share one disk. The smallest cluster
+that answers it has the 12 nodes, and enough cores for the sites to stay below half of their capacity.

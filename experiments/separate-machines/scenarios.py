@@ -67,6 +67,14 @@ def add_private_double_loss(workload):
     add_faults(workload, 3, "pause", ["node:0", "node:5"], 86400)
 
 
+def add_slow_links_and_leader_loss(workload):
+    """On a fifth of the usual links, small experts get the encodings of the full size. Round 3 loses the leader."""
+    for site in workload["sites"]:
+        site.update(uplink_mbps=4, downlink_mbps=20)
+    remove_training(workload["rounds"][0])
+    add_faults(workload, 3, "kill", ["control_leader"], 5)
+
+
 def add_regional_faults(workload):
     """Rounds 4 and 5 lack two nodes of different zones. Round 7 loses a zone, and round 9 another node."""
     period_seconds = workload["round_seconds"]
@@ -115,6 +123,16 @@ SCENARIOS = {
     "token-routing": Scenario("--workload token-routing --rounds 5"),
     "4000-sites": Scenario(
         "--workload meridale --sites 4000 --experts 1024 --expert-bytes 50000 --round-duration 22.5s"
+    ),
+    "6000-sites": Scenario(
+        "--workload deadline-burst --private --sites 6000 --expert-bytes 48000 --round-duration 60s --rounds 4",
+        "",
+        add_slow_links_and_leader_loss,
+    ),
+    # Private sites would each keep a file for all 73,752 stripes, so these download only the experts that they train.
+    "6144-experts": Scenario(
+        "--workload meridale --experts 6144 --site-experts 1000 --expert-bytes 43008 --gate-bytes 86016"
+        " --stripe-bytes 3584 --round-duration 100s --rounds 3"
     ),
     "five-nodes": Scenario(
         "--workload deadline-burst --expert-bytes 8000000",
