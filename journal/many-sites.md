@@ -17,7 +17,21 @@ logs of the releases still replay.
 | A follower's CPU time | 2.5 and 2.3 s | 0.18 and 0.22 s |
 | Elections; reports of a node as down | 1; 3 | 0; 0 |
 
-Each commit still selects its peers, which is linear in the sites.
+## Each commit's peers
+
+A commit still selected all other sites. With 6,000 that took 1.1 ms on every node, in the one thread that applies the log, so a burst of commits
+needed 7 s. The close's sorted values are now kept between the commits, and each commit moves one value in them.
+
+| Option | Result |
+|---|---|
+| Compare with a sample of the sites | Changes the rule, and needs a feature level |
+| Prove from a bound that a size is usual | The bound of a quantile still visits a third of the sites |
+| **Keep the sorted values, and discard them at any other change** | The same bits. A wrapper type discards them at every mutable access, so no caller can forget it |
+
+| 6,000 private sites of 25 experts, the ledger alone, rounds 2 and 3 | Before | After |
+|---|---|---|
+| All commits | 6.4 and 7.1 s | 0.13 and 0.13 s |
+| One check that the noise estimate is current | 8.4 and 7.2 ms | 0.004 ms |
 
 ## The estimate of the merged noise
 
@@ -34,8 +48,8 @@ Rounded counts and deviations form a short histogram for each expert, and winsor
 Among sites with equal rounded counts, those with the least noise are now assumed absent first. Before, their names decided.
 
 With 2,000 sites of 25 experts and 1,024 pooled values, a call cost a node 130 ms of CPU time at 6c194703 and costs 6.7 ms now, with the
-ledger entry and a share of the build. The figures that were compared were equal. The check that the estimate is current is still
-linear in the sites, at two lookups for each.
+ledger entry and a share of the build. The figures that were compared were equal. The check that the estimate is current was still
+linear in the sites, and 12,000 of them held one mutex for 90 s a round. It now compares the counts of commits and actions.
 
 ## The question for separate machines
 
