@@ -235,3 +235,4 @@ The reader's own two changes in `promises` were then read by another model, whic
 | `server`: `every_endpoint_admits_exactly_the_roles_...` | The new tag `invited site` admits none of the nine tokens |
 | `server`: `sites_reach_no_endpoint_that_shows_deltas_or_counts_of_others` | The list gains `GET /v1/studies` |
 | `server`: `shard_without_a_majority_delays_only_what_needs_it_...` | It assumed that the one replica which returns had the pending chunk, but an upload returns after two copies. It failed at seed 9 before studies were added, and at seed 1 after. It now waits for the third copy before the crash. Its assertions are unchanged |
+| `store`: `keys_with_any_stripe_index_...`, `each_priority_leaves_space_...` | The upper 11 bits of a stripe index are now the study. Both reach the stored index `u32::MAX` as the last stripe of the last study, and the first repeats every check in four studies |

@@ -121,6 +121,17 @@ impl Ledger {
     pub(crate) fn retire_node(&mut self, name: &str, state: NodeState) -> Result<(), ApiError> {
         let replica_count = self.placement.stripes.iter().map(|stripe| stripe.replicas.len()).max().unwrap_or(1);
         let other_count = self.nodes.values().filter(|other| other.is_eligible() && other.spec.name != name).count();
+        // Only an open study's stripes can move.
+        let is_named = |node| self.nodes[&node].spec.name == name;
+        let is_importing = |study: &&Arc<Self>| {
+            !study.is_open() && study.placement.stripes.iter().any(|stripe| stripe.iterate_holders().any(is_named))
+        };
+        if let Some(study) = self.studies.by_index.values().find(is_importing).map(|study| study.get_study_name()) {
+            return Err(create_conflict(format!(
+                "study {study} is being imported to node {name}: complete its creation or restore, or run `moefed study \
+                 delete {study}`"
+            )));
+        }
         let record = self.nodes.values_mut().find(|record| record.spec.name == name);
         let record = record
             .ok_or_else(|| ApiError::new(ErrorCode::NotFound, format!("unknown node {}", quote_excerpt(name))))?;

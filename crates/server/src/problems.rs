@@ -203,9 +203,12 @@ fn describe_full_voters(probes: &NodeProbes) -> Option<String> {
 
 fn describe_ledger(ledger: &Ledger, probes: &NodeProbes) -> Option<String> {
     if probes.find_leader().is_some() {
-        let subject = if ledger.is_default_study() { "cluster" } else { "study" };
-        let import = (!ledger.is_open())
-            .then(|| format!("The {subject} is not open: the import of its model has not finished."));
+        let import = (!ledger.is_open()).then(|| match ledger.is_default_study() {
+            true => "The cluster is not open: the import of its model has not finished.".to_owned(),
+            false => {
+                "Its import has not finished. If that was interrupted, repeat the command or delete the study.".into()
+            }
+        });
         return describe_full_voters(probes).or(import);
     }
     let statuses = || probes.iterate_probes().map(|(_, probe)| &probe.report.consensus);
@@ -407,7 +410,8 @@ fn describe_placement(ledger: &Ledger, probes: &NodeProbes) -> Vec<String> {
     if moving_count > 0 {
         return vec![format!("{moving_count} stripes are moving to other nodes.")];
     }
-    let retiring_nodes = ledger.iterate_nodes().filter(|node| !node.is_eligible()).map(|node| node.spec.id);
+    let retiring_nodes =
+        ledger.iterate_nodes().filter(|node| !node.is_eligible() && ledger.is_open()).map(|node| node.spec.id);
     retiring_nodes
         .filter(|node| stripes.iter().any(|stripe| is_stuck_on(*node, stripe)))
         .map(|node| {

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
-use moefed_client::{Admin, ClientOptions, ClusterSpec};
+use moefed_client::{Admin, ClientOptions, ClusterSpec, StudySpec};
+use moefed_protocol::study::DEFAULT_STUDY_NAME;
 use moefed_protocol::{NodeSpec, Settings, Version};
 use moefed_provision::deployment::{get_admin_config_path, get_node_directory, get_site_config_path};
 use moefed_provision::local_cluster::format_site_name;
@@ -59,7 +60,7 @@ impl DistributedRun {
         HistoryWriter::create(path, &self.cluster_id, &self.workload)
     }
 
-    /// Creates the cluster with the workload's synthetic model, which is generated stripe by stripe as it is imported.
+    /// Creates the cluster or a named study with the workload's synthetic model, which is generated during its import.
     pub async fn create_cluster(&self) -> anyhow::Result<()> {
         let deployment = Deployment::open(&self.directory)?;
         let spec = ClusterSpec {
@@ -68,7 +69,12 @@ impl DistributedRun {
             accounts: deployment.list_accounts(),
             settings: Settings { round_duration: IDLE_ROUND_DURATION, ..deployment.get_description().settings.clone() },
         };
-        Ok(self.admin.create_cluster(spec, Arc::new(self.workload.create_generator())).await?)
+        let (name, model) = (self.admin.get_study_name().to_owned(), Arc::new(self.workload.create_generator()));
+        if name == DEFAULT_STUDY_NAME {
+            return Ok(self.admin.create_cluster(spec, model).await?);
+        }
+        let spec = StudySpec { name, members: Default::default(), layout: spec.layout, settings: spec.settings };
+        Ok(self.admin.create_study(spec, model).await.map(drop)?)
     }
 
     /// Waits for the observer for any length of time. Until the cluster has been created, every request fails.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use moefed_platform::OsFileSystem;
 use moefed_protocol::limits::MAX_STRIPE_COUNT;
-use moefed_protocol::{Hash, StripeIndex, SubmissionId};
+use moefed_protocol::{Hash, StripeIndex, StudyIndex, SubmissionId};
 use moefed_record::encode_record;
 use moefed_store::{BlobKey, SpaceReserve, Store, StoreError, StoreOptions, WritePriority};
 
@@ -150,8 +150,9 @@ async fn reclaim_compacts_sparse_segments_and_deletes_dead_ones() {
 #[tokio::test]
 async fn each_priority_leaves_space_for_the_higher_ones_and_downloads_do_not_survive_a_restart() {
     let directory = tempfile::tempdir().unwrap();
+    let open_store = async |path| open_store(path).await.select_study(StudyIndex::MAX);
     let store = open_store(directory.path()).await;
-    let (stripe, hash) = (StripeIndex(u32::MAX), Hash([255; 32]));
+    let (stripe, hash) = (StripeIndex(MAX_STRIPE_COUNT as u32 - 1), Hash([255; 32]));
     let (weights, download) = (BlobKey::Weights { stripe, hash }, BlobKey::Download { stripe, hash, variant: hash });
     store.set_reserve(SpaceReserve { configured_bytes: u64::MAX, ..Default::default() });
     assert!(matches!(put_blob(&store, weights, 1).await, Err(StoreError::DiskFull)));
@@ -204,23 +205,38 @@ async fn failed_deletion_of_a_segment_is_repeated() {
 }
 
 #[tokio::test]
-async fn keys_with_any_stripe_index_survive_a_restart_and_are_iterated_in_order() {
+async fn keys_with_any_stripe_index_survive_a_restart_and_are_iterated_in_order_within_their_study() {
     let directory = tempfile::tempdir().unwrap();
+    let studies = [StudyIndex::DEFAULT, StudyIndex(1), StudyIndex(7), StudyIndex::MAX];
     let store = open_store(directory.path()).await;
-    let stripes = (0..300).chain([1 << 18, MAX_STRIPE_COUNT as u32 - 1, MAX_STRIPE_COUNT as u32, u32::MAX]);
+    let stripes = (0..300).chain([1 << 18, MAX_STRIPE_COUNT as u32 - 1]);
     let build_keys = |stripe| {
-        let [first, second] = [0, 7].map(|byte| BlobKey::Chunk { submission: SubmissionId(Hash([byte; 32])), stripe });
+        let [first, second] =
+            [0, 255].map(|byte| BlobKey::Chunk { submission: SubmissionId(Hash([byte; 32])), stripe });
         [first, second, BlobKey::Weights { stripe, hash: Hash::default() }]
     };
     let mut expected_keys = Vec::from_iter(stripes.map(StripeIndex).flat_map(build_keys));
-    try_join_all(expected_keys.iter().map(|key| store.put(*key, Hash::compute(b"blob"), "blob".into()))).await.unwrap();
+    for study in studies {
+        let (store, data) = (store.select_study(study), Bytes::from(study.to_string()));
+        try_join_all(expected_keys.iter().map(|key| store.put(*key, Hash::compute(&data), data.clone())))
+            .await
+            .unwrap();
+    }
     drop(store);
     let store = open_store(directory.path()).await;
     expected_keys.sort_unstable();
-    assert_eq!(store.list_keys(), expected_keys);
-    for (index, first_key) in expected_keys.iter().enumerate().step_by(19) {
-        assert_eq!(Vec::from_iter(store.iterate_keys(*first_key)), expected_keys[index..]);
+    assert_eq!(store.select_study(StudyIndex(2)).iterate_keys(BlobKey::MIN).next(), None);
+    let mut remaining_studies = std::collections::BTreeSet::from(studies);
+    for study in [1, 3, 0, 2].map(|index| studies[index]) {
+        let store = store.select_study(study);
+        assert_eq!((store.list_studies(), store.list_keys()), (remaining_studies.clone(), expected_keys.clone()));
+        for (index, first_key) in expected_keys.iter().enumerate().step_by(19) {
+            assert_eq!(Vec::from_iter(store.iterate_keys(*first_key)), expected_keys[index..]);
+            assert_eq!(store.get(first_key).await, Some(study.to_string().into()));
+        }
+        store.iterate_keys(BlobKey::MIN).for_each(|key| store.remove(&key));
+        assert_eq!(store.list_keys(), Vec::new());
+        remaining_studies.remove(&study);
     }
-    store.iterate_keys(BlobKey::MIN).for_each(|key| store.remove(&key));
-    assert_eq!((store.list_keys(), store.get_submission_bytes(&SubmissionId(Hash::default()))), (Vec::new(), 0));
+    assert_eq!(store.get_submission_bytes(&SubmissionId(Hash::default())), 0);
 }

@@ -215,7 +215,11 @@ impl Connection {
 
     /// From now on, no node from before `restores` serves this client.
     pub fn observe_restores(&self, restores: &BTreeMap<Version, Version>) {
-        self.restored_version.fetch_max(restores.keys().next_back().map_or(0, |version| version.0), Ordering::Relaxed);
+        self.observe_restored_version(restores.keys().next_back().copied().unwrap_or_default());
+    }
+
+    pub fn observe_restored_version(&self, version: Version) {
+        self.restored_version.fetch_max(version.0, Ordering::Relaxed);
     }
 
     pub fn observe_round(&self, round: &RoundInfo) {

@@ -151,6 +151,7 @@ impl Site {
         directory.claim_identity(&config)?;
         connection.observe_restores(&directory.read_restores()?);
         let studies = directory.open_studies()?;
+        studies.position.iter().for_each(|it| connection.observe_restored_version(it.ancestry.current.initial_version));
         let study_directory = studies.current.clone();
         study_directory.remove_replaced_nodes(&config.connection.addresses)?;
         link_rates::restore_rates(&directory, &connection)?;

@@ -227,7 +227,10 @@ impl RoundWatcher {
         }
         let is_replaced = stored.is_some_and(|stored| !stored.origin.has_same_study(&reported.origin));
         let (directory, study_directory) = (self.directory.clone(), self.study_directory.clone());
-        let (lock, restores) = (self.position_file_lock.clone(), round.restores.clone());
+        // Only the default study's directory can be shared with release 0.3.1, which needs the restores.
+        let restores =
+            if self.connection.study == DEFAULT_STUDY_NAME { round.restores.clone() } else { Default::default() };
+        let lock = self.position_file_lock.clone();
         let write_files = move || {
             let _file_guard = lock.lock();
             if is_replaced {

@@ -165,8 +165,11 @@ fn creation_is_refused_below_level_5_beyond_the_limit_and_without_disk_space() {
 #[test]
 fn node_leaves_only_when_no_study_has_a_stripe_on_it() {
     let mut harness = Harness::new();
+    let removal = AdminAction::RemoveNode { name: "node-0".into() };
+    request_study(&mut harness, "sepsis", StudyMembers::default()).unwrap();
+    assert_error(harness.execute(removal.clone()), ErrorCode::Conflict, "study sepsis is being imported");
     let study = open_study(&mut harness, "sepsis", StudyMembers::default());
-    harness.execute(AdminAction::RemoveNode { name: "node-0".into() }).unwrap();
+    harness.execute(removal).unwrap();
     harness.study = StudyIndex::DEFAULT;
     assert!(harness.settle_placement(&[]) > 0 && harness.ledger.get_node(NodeId(0)).is_some());
     harness.study = study;

@@ -220,10 +220,9 @@ fn study_that_pins_every_version_fills_only_its_own_share_of_the_disks() {
         full_disks::limit_chunk_bytes(&cluster, 20 * full_disks::MODEL_BYTES).await;
         let study = cluster.create_study("sepsis", StudyMembers::default()).await;
         let mut version = Version(0);
-        while let Ok(receipt) = timeout(Duration::from_secs(15), study.submit_accepted(0)).await {
+        while timeout(Duration::from_secs(15), study.submit_accepted(0)).await.is_ok() {
             study.admin.execute(AdminAction::PinVersion { version }).await.unwrap();
-            study.close_and_verify_round(&[receipt]).await;
-            version = version.get_next();
+            version = study.admin.close_round().await.unwrap();
         }
         assert!((5..11).contains(&version.0), "the study is full at version {version}");
         for _ in 0..15 {

@@ -80,7 +80,7 @@ impl<'a> SimulatedSite<'a> {
         let observer = Arc::new(TimingObserver::default());
         let options =
             ClientOptions { timeout: plan.timeout, observer: Some(observer.clone()), ..ClientOptions::default() };
-        let state_directory = config.state_directory.clone();
+        let state_directory = config.get_study_directory();
         let client = Site::open(config, options, Arc::new(OsFileSystem), transport.clone()).await?;
         let layout = client.get_layout().await?;
         let mut planner = SitePlanner::new(plan.model, plan.encoding);

@@ -137,7 +137,7 @@ impl SiteGroup {
                 is_resuming: false,
                 has_crashed: false,
             };
-            let state_directory = load_site_config(&plan.config_path)?.state_directory;
+            let state_directory = load_site_config(&plan.config_path)?.get_study_directory();
             let loses_state = plan.submissions.iter().any(|(_, it)| it.crash.is_some_and(|crash| crash.lose_state));
             ensure!(
                 !(loses_state && std::fs::read_dir(&state_directory).is_ok_and(|mut entries| entries.next().is_some())),
@@ -188,7 +188,7 @@ async fn supervise_process(
                 (plan.is_resuming, plan.has_crashed) = (!crash.lose_state, true);
                 launcher.wait_for_exit(index).await?;
                 if crash.lose_state {
-                    let directory = load_site_config(&plan.config_path)?.state_directory;
+                    let directory = load_site_config(&plan.config_path)?.get_study_directory();
                     tokio::task::spawn_blocking(move || remove_site_state(&directory)).await??;
                 }
                 tokio::time::sleep(Duration::from_secs_f64(crash.restart_seconds)).await;
