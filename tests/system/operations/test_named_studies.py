@@ -102,7 +102,9 @@ def test_backup_of_the_cluster_verifies_and_restores_every_study(cluster):
     failure = cluster.run_command("backup", "restore", "backups/first")
     assert failure.returncode == 1 and "without study stroke" in failure.text
     cluster.wipe_nodes()
-    versions = restore_backup(cluster, "backups/second")["studies"]
+    report = restore_backup(cluster, "backups/second")
+    versions = report["studies"]
+    assert report["study_members"] == {"default": {}, "sepsis": {}, "stroke": {}}
     for name in ["sepsis", "stroke"]:
         assert run_round(cluster, name) == versions[name] + 1
         assert read_weight(cluster, name, versions[name] + 1) == 1.25

@@ -6,10 +6,12 @@ use anyhow::Result;
 use moefed_client::Admin;
 use moefed_protocol::Settings;
 use moefed_protocol::admin::{AccountInfo, AccountState, AdminAction};
+use moefed_protocol::study::StudyMembers;
 use moefed_provision::{Deployment, LoggedCommand};
 use serde::Serialize;
 use serde_json::json;
 
+use super::study::format_members;
 use crate::admin_options::AdminOptions;
 use crate::context::Context;
 use crate::describe::{format_list, format_table, format_time, format_variant, list_settings};
@@ -21,7 +23,7 @@ use crate::exit::ExitStatus;
 pub struct ConfirmCommand {
     #[command(flatten)]
     admin: AdminOptions,
-    /// Only print the accounts, the settings and this directory's commands since the backup
+    /// Only print the accounts, the settings, the studies' members and this directory's commands since the backup
     #[arg(long)]
     dry_run: bool,
 }
@@ -32,6 +34,8 @@ pub struct Review {
     /// The active accounts whose token in this directory is not the one that the cluster accepts.
     outdated_accounts: Vec<String>,
     settings: Settings,
+    /// With the members of their backups, some of whom may have been removed since.
+    study_members: BTreeMap<String, StudyMembers>,
     backup_created_at_ms: u64,
     commands: Vec<LoggedCommand>,
 }
@@ -51,7 +55,16 @@ impl Review {
         }
         let backup_created_at_ms = restore.backup_created_at_ms;
         let commands = deployment.list_commands(backup_created_at_ms)?;
-        Ok(Some(Self { accounts, outdated_accounts, settings: round.settings, backup_created_at_ms, commands }))
+        let studies = client.list_studies().await?.into_iter();
+        let study_members = studies.map(|study| (study.name, study.members.unwrap_or_default())).collect();
+        Ok(Some(Self {
+            accounts,
+            outdated_accounts,
+            settings: round.settings,
+            study_members,
+            backup_created_at_ms,
+            commands,
+        }))
     }
 
     pub fn format_text(&self) -> String {
@@ -64,6 +77,7 @@ impl Review {
             format_table(["STATE", "ROLE", "ACCOUNTS"], account_rows),
             format_table(["SETTING", "VALUE"], list_settings(&self.settings)),
         ];
+        sections.extend(self.study_members.iter().map(|(name, it)| format!("Study {name}\n{}", format_members(it))));
         if !self.outdated_accounts.is_empty() {
             sections.push(format!("This directory has replaced tokens of: {}.", format_list(&self.outdated_accounts)));
         }

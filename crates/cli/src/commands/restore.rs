@@ -14,7 +14,7 @@ use moefed_provision::Deployment;
 use serde::Serialize;
 
 use super::confirm::Review;
-use super::study::MemberOptions;
+use super::study::{MemberOptions, format_members};
 use crate::admin_options::AdminOptions;
 use crate::context::Context;
 use crate::describe::format_list;
@@ -151,7 +151,8 @@ impl StudyRestoreCommand {
         let version = client.restore_study(name, &backup, &restore, &damage).await?;
         check_resumed_option("--version", self.options.version.map(Version), version)?;
         let report = self.options.build_report(&client.select_study(name)?, &backup, damage, version).await?;
-        context.print_result(&report, || format!("Study {name} is restored. {}", describe_report(&report)))
+        let members = format_members(&client.select_study(name)?.get_study().await?.members.unwrap_or_default());
+        context.print_result(&report, || format!("Study {name} is restored. {}\n{members}", describe_report(&report)))
     }
 }
 

@@ -258,8 +258,10 @@ async fn change_members(context: &Context, admin: &AdminOptions, options: &Membe
         client.execute(AdminAction::SetStudySites { sites }).await?;
     }
     let members = client.get_study().await?.members.unwrap_or_default();
-    context.print_result(&members, || {
-        let sites = members.sites.as_ref().map_or("all".into(), format_list);
-        format!("Sites: {sites}\nStudy operators: {}", format_list(&members.operators))
-    })
+    context.print_result(&members, || format_members(&members))
+}
+
+pub fn format_members(members: &StudyMembers) -> String {
+    let sites = members.sites.as_ref().map_or("all".into(), format_list);
+    format!("Sites: {sites}\nStudy operators: {}", format_list(&members.operators))
 }

@@ -14,14 +14,14 @@ use moefed_platform::process::{generate_random_u64, get_unix_millis};
 use moefed_protocol::backup::choose_first_version;
 use moefed_protocol::limits::MAX_GENESIS_BYTES;
 use moefed_protocol::private_settings::flatten_private_settings;
-use moefed_protocol::study::{NewStudy, StudyInfo, StudySource, parse_study_path};
-use moefed_protocol::{ApiError, StudyIndex, TimelineId, Version};
+use moefed_protocol::study::{DEFAULT_STUDY_NAME, NewStudy, StudyInfo, StudySource, parse_study_path};
+use moefed_protocol::{ApiError, Hash, TimelineId, Version};
 use tokio::time::timeout;
 use tower_service::Service;
 
-use super::authentication::{AnyAccount, AnyRole, Caller, ClusterOperator};
+use super::authentication::{AnyAccount, AnyRole, Caller, ClusterOperator, parse_bearer_token};
 use super::error::HttpResult;
-use super::extractors::read_json;
+use super::extractors::{read_json, reserve_ledger_wait};
 use crate::node::NodeContext;
 use crate::studies::StudyRouters;
 
@@ -85,25 +85,26 @@ pub(super) struct Dispatcher {
 }
 
 impl Dispatcher {
-    /// The study's router authenticates the caller. An unknown name is refused only on a current ledger, with the error
-    /// that a study gives to an account which is not its member.
+    /// Only a member's request reaches a named study's router, so no answer tells another caller that the study exists. A
+    /// refusal needs a current ledger.
     async fn find_router(&self, name: &str, parts: &mut Parts) -> HttpResult<Router> {
-        let find_index = |cluster: &Ledger| cluster.find_study(name).map(|(index, _)| index);
-        let index = match self.context.ledger.read(find_index) {
-            Some(index) => index,
-            None => {
-                let caller = Caller::<AnyAccount<AnyRole>>::from_request_parts(parts, &self.context).await?;
-                caller.check_rate(&self.context.admission.metadata_requests)?;
-                let find_or_refuse = |cluster: &Ledger| {
-                    let account = cluster.get_account(&caller.name)?;
-                    find_index(cluster).ok_or_else(|| create_study_error(account, name))
-                };
-                self.context.ledger.read_or_catch_up(find_or_refuse).await?
-            }
-        };
-        if index == StudyIndex::DEFAULT {
+        if name == DEFAULT_STUDY_NAME {
             return Ok(self.default_router.clone());
         }
+        let (ledger, token_hash) = (&self.context.ledger, Hash::compute(parse_bearer_token(parts)?.as_bytes()));
+        let find_index = |cluster: &Ledger| {
+            let account = cluster.authenticate_token(&token_hash)?;
+            let study = cluster.find_study(name).filter(|(_, study)| study.is_member(account));
+            study.map(|(index, _)| index).ok_or_else(|| create_study_error(account, name))
+        };
+        let index = match ledger.read(find_index) {
+            Ok(index) => index,
+            Err(_) => {
+                let caller = Caller::<AnyAccount<AnyRole>>::from_request_parts(parts, &self.context).await?;
+                let _reservation = reserve_ledger_wait(&self.context, &caller.name, parts)?;
+                ledger.read_or_catch_up(find_index).await?
+            }
+        };
         let mut routers = self.routers.subscribe();
         let router = timeout(START_TIMEOUT, routers.wait_for(|routers| routers.contains_key(&index))).await;
         let router = router.ok().and_then(Result::ok).map(|routers| routers[&index].clone());

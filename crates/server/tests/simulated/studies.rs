@@ -89,6 +89,13 @@ fn account_outside_a_study_gets_the_answer_of_an_unknown_study_from_every_endpoi
             let is_forbidden = call("alice", "stroke").await.is_err_and(|error| error.code == ErrorCode::Forbidden);
             assert_eq!(is_forbidden, !is_admitted, "{pattern} in the study operator's own study");
         }
+        for (token, endpoint) in ["", "unknown", "site-1"].into_iter().flat_map(|token| {
+            ["GET /v1/studies/sepsis/openapi.json", "GET /v1/studies/sepsis/x", "POST /v1/studies/sepsis/enrolment"]
+                .map(|it| (token, it))
+        }) {
+            let get_code = async |endpoint: &str| node.call(token, endpoint, ()).await.unwrap_err().code;
+            assert_eq!(get_code(endpoint).await, get_code(&endpoint.replace("sepsis", "sepsix")).await, "{endpoint}");
+        }
         let studies: Vec<StudyInfo> = node.call_json("site-1", "GET /v1/studies", ()).await.unwrap();
         assert_eq!(Vec::from_iter(studies.iter().map(|it| (&*it.name, &it.members))), [("stroke", &None)]);
         own_study.close_and_verify_round(&[own_study.submit_accepted(1).await]).await;
