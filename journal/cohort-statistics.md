@@ -70,6 +70,7 @@ crash or a lost response, so the follower reads the tracker back instead. A mean
 it by an hour, and the last four until the backup. It is written once two polls agree, and corrected if it changes.
 
 `python/tests/test_tracking.py` reads with TensorBoard 2.22, and passed against a real MLflow 3.19 server on SQLite, behind a proxy that loses one response of each kind.
+A running TensorBoard server showed the corrected values with both of its loaders, also after a restart of the follower.
 CI uses a model of that API. HTTPS and authentication were not run against MLflow.
 
 ## The reports

@@ -125,6 +125,30 @@ def test_restart_repeats_the_release_without_a_charge_whatever_the_patients(priv
     assert [len(entry["report"]["statistics"]) for entry in log["reports"]] == [4, 1]
 
 
+def test_archived_statistics_are_unchanged(private_cluster):
+    report_statistics(private_cluster.get_site_config(0), create_patients([30] * 50))
+    results = read_results(private_cluster)
+    for version in range(5):
+        private_cluster.run_command("model", "revert", f"--version={version}")
+    assert read_results(private_cluster) == results and len(results) == len(STATISTICS)
+
+
+def test_each_study_pays_for_its_own_statistics_even_under_a_deleted_name(private_cluster, tmp_path):
+    config_path = remove_noise(private_cluster)
+    for patient_count in (10, 20):
+        private_cluster.run_command("study", "create", "sepsis", "--model", tmp_path / "initial.safetensors")
+        with moefed.Site(config_path, study="sepsis") as site:
+            site.report_statistics(dict.fromkeys(range(patient_count)), {"patients": Count()}, release_seconds=0.05)
+        [row] = read_results(private_cluster, "--study=sepsis")["patients"]["rows"]
+        assert row["value"] == pytest.approx(patient_count, abs=0.05) and read_results(private_cluster) == {}
+        private_cluster.run_command("study", "finish", "--study=sepsis")
+        private_cluster.run_command("backup", "create", backup := tmp_path / str(patient_count), "--study=sepsis")
+        private_cluster.run_command("study", "delete", "sepsis", "--backup", backup)
+    report = run_site_command(private_cluster, "report")
+    assert [release["study"] for release in report["releases"]] == ["sepsis"] * 2
+    assert report["study_epsilons"]["sepsis"] == report["max_epsilon"] and "not compared" in report["warnings"][0]
+
+
 def test_statistics_are_refused_while_a_step_waits_for_its_release(start_cluster):
     cluster = start_cluster(ClinicModel(), "--backbone=shared", "--privacy=differential", has_floors=True)
     with (

@@ -50,14 +50,14 @@ class MlflowModel:
 
 
 class Mlflow(ThreadingHTTPServer):
-    """A proxy that loses the response to the first request of each kind that writes."""
+    """A proxy that can lose the response to the first request of each kind that writes."""
 
     def __init__(self):
         super().__init__(("127.0.0.1", 0), ProxyHandler)
         url = os.environ.get("MOEFED_TEST_MLFLOW_URL")
         transport = None if url else httpx.MockTransport(MlflowModel().handle_request)
         self.client = httpx.Client(base_url=url or "http://model", transport=transport, trust_env=False, timeout=60)
-        self.experiment, self.lost_kinds = f"trial {uuid.uuid4()} & co", set()
+        self.experiment, self.loses_responses, self.lost_kinds = f"trial {uuid.uuid4()} & co", False, set()
         self.options = [f"--mlflow=http://127.0.0.1:{self.server_port}", f"--mlflow-experiment={self.experiment}"]
 
     def list_runs(self):
@@ -77,7 +77,8 @@ class ProxyHandler(BaseHTTPRequestHandler):
         body, headers = self.rfile.read(int(self.headers["content-length"] or 0)), {"content-type": "application/json"}
         response = self.server.client.request(self.command, self.path, content=body, headers=headers)
         kind = self.path, b'"metrics"' in body
-        if self.path.endswith(("create", "log-batch")) and kind not in self.server.lost_kinds:
+        is_write = self.path.endswith(("create", "log-batch"))
+        if self.server.loses_responses and is_write and kind not in self.server.lost_kinds:
             return self.server.lost_kinds.add(kind)
         self.send_response_only(response.status_code)
         self.end_headers()
@@ -128,6 +129,7 @@ def test_follower_writes_each_value_once_through_outages_and_restarts(start_clus
             assert time.monotonic() < deadline and process.poll() is None, actual
             time.sleep(0.1)
 
+    mlflow.loses_responses = True
     report_loss(cluster, 0, 0, 4)
     with follow_metrics(cluster, *options) as process:
         wait_for_losses([(0, 4)], [(0, 4)])
@@ -159,3 +161,17 @@ def test_two_studies_of_one_name_are_two_runs(cluster, tmp_path):
             report_loss(study_cluster, 0, 0, loss)
             subprocess.run(build_command(study_cluster, "--tensorboard", tmp_path / "runs"), check=True)
     assert [read_scalars(path, "loss") for path in sorted((tmp_path / "runs").iterdir())] == [[(0, 1)], [(0, 2)]]
+
+
+def test_runs_have_the_names_and_settings_of_their_studies(cluster, mlflow, tmp_path):
+    for study, rate in [("high", 2), ("low", 1)]:
+        options = ["--model", tmp_path / "initial.safetensors", f'--training-config={{"rate": {rate}}}']
+        cluster.run_command("study", "create", study, *options)
+        with moefed.Site(cluster.get_site_config(0), study=study) as site:
+            site.report_metrics({"loss": rate}, version=0, record_count=100)
+        command = build_command(cluster, f"--study={study}", "--tensorboard", tmp_path / "runs", *mlflow.options)
+        subprocess.run(command, check=True)
+        assert read_scalars(tmp_path / "runs" / study, "loss") == [(0, rate)]
+    parameters = {run["info"]["run_name"]: run["data"]["params"] for run in mlflow.list_runs()}
+    differences = [it["key"] for it in parameters["low"] if it not in parameters["high"]]
+    assert sorted(differences) == ["training_config", "training_config.rate"]
