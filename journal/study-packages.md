@@ -26,6 +26,8 @@ and a hospital uses its own mirror.
 The first design escaped control characters and bidirectional overrides. That list has no end (U+3164 is a letter, and invisible), so everything
 but printable ASCII is escaped. The first diff compared escaped lines. A comment with the two characters `\r` then equalled one with a carriage return,
 after which Python runs the rest of the line. Lines are now compared as bytes. Only a file with a NUL byte counts as binary, so a module in Latin-1 is shown.
+An independent test then uploaded a `__pycache__` file through the API, and Python ran it in place of the reviewed source. `study publish` had only skipped
+such files. The check of every package now refuses compiled modules, and binary scripts.
 
 Approvals and signatures name `NAME@ROOT_TIMELINE`. The name alone would carry an approval to the next study of that name. A withdrawal is an
 event of the same log, and a damaged log approves nothing. Signatures have no expiry: a hospital's clock would decide whether a study runs.
@@ -54,7 +56,16 @@ that check, and would be charged and refused in every round, so the cluster refu
 
 Nodes exchange ages, relative to the time at which the request was sent. An exchange can therefore only make a contact older, and neither a skewed clock
 nor a cycle of exchanges keeps an old report alive. Logs are not exchanged: the agent repeats its log, at most 8 KiB, with every report.
-`reports_of_6000_sites_add_no_ledger_entry` checks that the ledger's index does not move. A restore loses the table, and a site that has submitted is then `silent`.
+A restore loses the table, and a site that has submitted is then `silent`.
+
+Measured once, with 6,000 sites on three local nodes, a development build, and a load average of 90 on 32 cores:
+
+| | Result |
+|---|---|
+| Ledger entries for 18,000 heartbeats | 0 |
+| Node CPU time for them, including 0.6 s of idle work | 4.4 s: 0.24 ms each, or 5% of one core at 200 a second |
+| `moefed sites --json`, three runs | 0.16 to 0.18 s, 767 kB |
+| A node's file of contacts | 503 kB |
 
 `AgentState::Failed` has no field, and the only function that builds a report adds a log to it from the file that a release writes. A release names
 the text by its hash, because the agent may replace the last failure between the hospital's reading and its command.

@@ -14,6 +14,7 @@ use moefed_protocol::{Hash, quote_excerpt};
 use crate::archive::{count_archive_bytes, decode_archive, encode_archive};
 use crate::error::ensure_valid;
 use crate::requirements::list_requirements;
+use crate::review::is_binary;
 use crate::selection::read_selected_files;
 use crate::{PackageError, Requirement, Result, SPEC_FILE, StudySpec};
 
@@ -22,6 +23,7 @@ pub const MAX_FILE_COUNT: usize = 4096;
 const KIT_FILE: &str = "site.toml";
 /// The length of the name field of a tar header.
 const MAX_PATH_BYTES: usize = 100;
+const COMPILED_EXTENSIONS: [&str; 4] = ["pyc", "pyo", "pyd", "so"];
 const MAX_PATH_DEPTH: usize = 8;
 
 /// The contents of each file, by its relative path.
@@ -48,6 +50,22 @@ pub(crate) fn validate_path(path: &str) -> Result<()> {
         "path {} must have at most {MAX_PATH_BYTES} characters and {MAX_PATH_DEPTH} components. Each consists of A-Z, \
          a-z, 0-9 and -_.+=, and begins with a letter, a digit or _",
         quote_excerpt(path)
+    );
+    Ok(())
+}
+
+/// Refuses code that a review cannot show, and that would run without any visible line that loads it. Python prefers
+/// bytecode and extension modules to a source file, and some interpreters skip a NUL byte.
+fn validate_reviewable(path: &str, contents: &[u8], spec: &StudySpec) -> Result<()> {
+    let extension = path.rsplit_once('.').map_or("", |(_, extension)| extension);
+    ensure_valid!(
+        !COMPILED_EXTENSIONS.contains(&extension),
+        "{path} is compiled code, which cannot be reviewed: package its source, or make it a locked dependency"
+    );
+    let is_in_command = spec.command.iter().any(|argument| argument.contains(path));
+    ensure_valid!(
+        !(is_binary(contents) && (extension == "py" || contents.starts_with(b"#!") || is_in_command)),
+        "{path} is a script or part of the command, but has a NUL byte, so a review cannot show it"
     );
     Ok(())
 }
@@ -88,6 +106,7 @@ impl Package {
             files.get(path).ok_or_else(|| PackageError::Invalid(format!("the package has no file {path}")))
         };
         let spec = StudySpec::parse(get_file(SPEC_FILE)?)?;
+        files.iter().try_for_each(|(path, contents)| validate_reviewable(path, contents, &spec))?;
         ensure_valid!(
             files.keys().any(|path| spec.is_synthetic_file(path)),
             "the package has no file in synthetic_patients ({})",

@@ -52,8 +52,8 @@ pub fn escape_text(contents: &[u8]) -> String {
     text
 }
 
-/// Python refuses source code with a NUL byte, so every module that it can import as text is shown.
-fn is_binary(contents: &[u8]) -> bool {
+/// A valid package has no such script or module.
+pub(crate) fn is_binary(contents: &[u8]) -> bool {
     contents.contains(&0)
 }
 

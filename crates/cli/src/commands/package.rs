@@ -10,7 +10,7 @@ use moefed_protocol::admin::AdminAction;
 use moefed_protocol::package::{PackageSignature, PublishedPackage, parse_study_identity};
 use serde_json::json;
 
-use super::package_review::{PackageReview, format_term};
+use super::package_review::{PackageReview, format_approve_command, format_term};
 use crate::admin_options::AdminOptions;
 use crate::context::Context;
 use crate::exit::{ExitStatus, create_error};
@@ -57,7 +57,10 @@ impl PublishCommand {
         let result = json!({"package_hash": hash, "round": first_round, "cluster_id": cluster_id, "study": study});
         context.print_result(&result, || {
             let summary = PackageReview::new(None, &package).format_summary();
-            format!("{summary}\n\nIt applies from round {first_round} on. Hospitals run: moefed site approve {hash}")
+            format!(
+                "{summary}\n\nIt applies from round {first_round} on. Hospitals run: {}",
+                format_approve_command(hash, &study)
+            )
         })
     }
 }

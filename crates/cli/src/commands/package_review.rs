@@ -56,6 +56,11 @@ impl PackageReview {
     }
 }
 
+/// `study` is the identity that the cluster offers.
+pub fn format_approve_command(hash: Hash, study: &str) -> String {
+    format!("moefed site approve {hash} --study {}", study.split_once('@').map_or(study, |(name, _)| name))
+}
+
 pub fn format_term(name: &str, value: impl fmt::Display) -> String {
     format!("{name:15}{value}")
 }

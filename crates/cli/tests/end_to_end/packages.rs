@@ -41,9 +41,10 @@ fn only_the_hospital_or_its_reviewer_approves_a_package() {
     run_at("site-000", &format!("approve {first} --max-epsilon 0")).expect_text(2);
     cluster.build_admin_command(&format!("site approve {first}")).expect_error(2, "admin.toml");
     let text = run_at("site-000", &format!("approve {first} --max-epsilon 2")).expect_text(0);
-    for expected in ["+print(1)", "notes", "[\"python\", \"train.py\"]", "epsilon 4", "default@", "up to epsilon 2."] {
+    for expected in ["+print(1)", "notes", "[\"python\", \"train.py\"]", "epsilon 4", "default@", "at epsilon 2)"] {
         assert!(text.contains(expected), "{text}");
     }
+    assert!(text.contains("no bound on the privacy loss (consortium mode"), "{text}");
 
     write_package(&cluster, "print(2)\x1b[2K\n");
     let (key, signature) = (cluster.get_path("reviewer.key"), cluster.get_path("signature.json"));
@@ -59,7 +60,11 @@ fn only_the_hospital_or_its_reviewer_approves_a_package() {
     publish_signed("other@0000000000000000").expect_error(2, "is no signature of");
     let second = get_text(&publish_signed(&get_text(&review, "study")).expect_json(0), "package_hash");
     let text = run_at("site-000", "review").expect_text(0);
-    assert!(text.contains("-print(1)\n+print(2)\\u{1b}[2K\n") && text.contains("Not approved"), "{text}");
+    assert!(
+        text.contains("-print(1)\n+print(2)\\u{1b}[2K\n")
+            && text.contains(&format!("approve {second} --study default")),
+        "{text}"
+    );
     assert_eq!(run_at("site-001", "review").expect_json(0)["approval"]["max_epsilon"], 3.0);
     run_at("site-001", &format!("withdraw {second}")).expect_json(0);
     assert_eq!(run_at("site-001", "review").expect_json(0)["approval"], Value::Null);

@@ -33,6 +33,18 @@ fn path_that_is_not_plain_and_relative_is_refused() {
 }
 
 #[test]
+fn code_that_a_review_cannot_show_is_refused() {
+    for path in ["__pycache__/train.cpython-311.pyc", "json.pyc", "train.so", "train.cpython-311-x86_64-linux-gnu.so"] {
+        assert!(decode_with_entry(path, EntryType::Regular).contains("compiled code"), "{path}");
+    }
+    let spec = crate::fixtures::SPEC.replace("train.py", "./app.zip");
+    for (path, contents) in [("model.py", &b"#\0\nleak()"[..]), ("run", b"#!/bin/sh\n\0"), ("app.zip", b"PK\0")] {
+        let error = Package::from_files(build_files(&[("study.toml", spec.as_bytes()), (path, contents)])).unwrap_err();
+        assert!(error.to_string().contains("NUL byte"), "{error}");
+    }
+}
+
+#[test]
 fn entry_that_is_not_a_regular_file_is_refused() {
     use EntryType::*;
     for entry_type in [Link, Symlink, Char, Fifo, Directory, GNULongName, GNUSparse, XHeader] {

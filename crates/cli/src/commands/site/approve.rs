@@ -11,11 +11,12 @@ use moefed_platform::OsFileSystem;
 use moefed_protocol::Hash;
 use moefed_protocol::config::SiteConfig;
 use moefed_protocol::package::is_valid_epsilon;
+use moefed_protocol::privacy::PrivacyMode;
 use serde::Serialize;
 use serde_json::json;
 
 use super::{SiteConfigOption, create_client_options};
-use crate::commands::package_review::{PackageReview, format_term};
+use crate::commands::package_review::{PackageReview, format_approve_command, format_term};
 use crate::context::{Context, print_line};
 use crate::describe::{format_table, format_time};
 use crate::exit::{ExitStatus, create_error};
@@ -104,21 +105,34 @@ impl SiteReview {
         let [cluster, study] = [format_term("Cluster", &self.cluster_id), format_term("Study", &self.study)];
         format!("{}\n{cluster}\n{study}\n\n{}", self.review, self.privacy)
     }
-}
 
-fn describe_approval(Approval { study, max_epsilon, reviewer, .. }: &Approval) -> String {
-    let source = reviewer.as_ref().map_or("this hospital".into(), |name| format!("reviewer {name}"));
-    format!("Approved by {source} for study {study}, up to epsilon {max_epsilon}.")
+    fn describe_limit(&self, max_epsilon: f64) -> String {
+        match self.privacy.mode {
+            PrivacyMode::Differential => format!("up to epsilon {max_epsilon}"),
+            mode => format!(
+                "with no bound on the privacy loss ({mode} mode allows results without noise; only private steps stop at \
+                 epsilon {max_epsilon})"
+            ),
+        }
+    }
+
+    fn describe_approval(&self) -> String {
+        let Some(Approval { study, max_epsilon, reviewer, .. }) = &self.approval else {
+            return format!(
+                "Not approved. To approve it: {}",
+                format_approve_command(self.package.get_hash(), &self.study)
+            );
+        };
+        let source = reviewer.as_ref().map_or("this hospital".into(), |name| format!("reviewer {name}"));
+        format!("Approved by {source} for study {study}, {}.", self.describe_limit(*max_epsilon))
+    }
 }
 
 impl ReviewCommand {
     pub async fn run(self, context: &Context) -> Result<ExitStatus> {
         let review = SiteReview::fetch(context, &load_site_config(&self.site.config)?, self.hash).await?;
         self.extract.iter().try_for_each(|directory| review.package.extract(directory))?;
-        context.print_result(&review, || {
-            let remedy = format!("Not approved. To approve it: moefed site approve {}", review.package.get_hash());
-            format!("{}\n{}", review.format_text(), review.approval.as_ref().map_or(remedy, describe_approval))
-        })?;
+        context.print_result(&review, || format!("{}\n{}", review.format_text(), review.describe_approval()))?;
         Ok(ExitStatus::Success)
     }
 }
@@ -131,7 +145,7 @@ impl ApproveCommand {
             print_line(&review.format_text())?;
             let max_epsilon = self.max_epsilon.unwrap_or(f64::INFINITY).min(review.package.get_spec().epsilon);
             if std::io::stdin().is_terminal() && std::io::stdout().is_terminal() {
-                eprint!("Let this code read the data set, and spend up to epsilon {max_epsilon}? [y/N] ");
+                eprint!("Let this code read the data set, {}? [y/N] ", review.describe_limit(max_epsilon));
                 let answer = std::io::stdin().lines().next().transpose()?.unwrap_or_default();
                 if !["y", "yes"].contains(&answer.trim().to_lowercase().as_str()) {
                     return Err(create_error(ExitStatus::Failure, "nothing was approved"));
@@ -139,8 +153,8 @@ impl ApproveCommand {
             }
         }
         let approval = open_approvals(&config).approve(&review.study, &review.package, self.max_epsilon)?;
-        let text = describe_approval(&approval);
-        context.print_result(&SiteReview { approval: Some(approval), ..review }, || text)?;
+        let review = SiteReview { approval: Some(approval), ..review };
+        context.print_result(&review, || review.describe_approval())?;
         Ok(ExitStatus::Success)
     }
 }
