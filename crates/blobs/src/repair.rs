@@ -31,7 +31,9 @@ const SCAN_DELAY_PER_MISSING_BLOB: Duration = Duration::from_micros(20);
 const BATCH_DURATION: Duration = Duration::from_millis(500);
 const MAX_BATCH_LENGTH: usize = 2048;
 const MAX_CRITICAL_BATCH_BYTES: u64 = 256 << 20;
-const REPAIR_CONCURRENCY: usize = 16;
+const MIN_REPAIR_CONCURRENCY: usize = 16;
+/// Small blobs get more requests, up to this many bytes, because each waits for a group commit of 10 ms.
+const REPAIR_WINDOW_BYTES: u64 = 2 << 20;
 /// With chunks of 60 KB and a round trip of 70 ms, this many requests carry 220 MB/s.
 const CRITICAL_CONCURRENCY: usize = 256;
 /// An old blob is lost once every holder has lacked it this long. A transient read error should end sooner.
@@ -155,7 +157,10 @@ impl Repairer {
             if started_at >= next_batch_at {
                 let max_bytes = (bytes_per_second * BATCH_DURATION.as_secs_f64()).max(1.0) as u64;
                 let batch = take_batch(&mut backlog, false, max_bytes);
-                next_batch_at = match self.repair_batch(batch, REPAIR_CONCURRENCY, source).await {
+                let max_length = batch.iter().map(|missing| missing.length).fold(1, u64::max);
+                let concurrency =
+                    ((REPAIR_WINDOW_BYTES / max_length) as usize).clamp(MIN_REPAIR_CONCURRENCY, CRITICAL_CONCURRENCY);
+                next_batch_at = match self.repair_batch(batch, concurrency, source).await {
                     0 => {
                         backlog.clear();
                         started_at
@@ -266,7 +271,7 @@ impl Repairer {
 
     /// Returns the bytes repaired.
     async fn repair_batch(&self, batch: Vec<MissingBlob>, concurrency: usize, source: &impl WeightsSource) -> u64 {
-        let recomputation_slots = &Semaphore::new(REPAIR_CONCURRENCY);
+        let recomputation_slots = &Semaphore::new(MIN_REPAIR_CONCURRENCY);
         let repair = |missing: MissingBlob| async move {
             let priority =
                 if self.has_space_for(&missing) { missing.get_write_priority() } else { WritePriority::Repair };

@@ -4,7 +4,8 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use moefed_protocol::{StudyIndex, SubmissionId, Version};
+use moefed_protocol::round::{PACKED_ROUND_FORMAT, RoundRecord};
+use moefed_protocol::{FeatureLevel, StudyIndex, SubmissionId, Version};
 use moefed_record::{RecordError, decode_record, encode_record};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -13,7 +14,7 @@ use crate::BaseHistory;
 pub use crate::metric_records::{MetricRecord, encode_metrics};
 
 const ARCHIVE_FORMAT: u32 = 1;
-/// Only records of metrics have this format, which is the latest.
+/// Only records of metrics and of rounds have this format, which is the latest.
 pub(crate) const METRIC_TABLES_FORMAT: u32 = 2;
 
 /// Keys with their encoded values. An empty value deletes its key.
@@ -31,7 +32,7 @@ pub fn parse_history_key(key: &str) -> Option<Version> {
     key.strip_prefix("receipts-")?.parse().ok()
 }
 
-/// The key of a published round's [`moefed_protocol::round::RoundRecord`].
+/// The key of a published round's [`RoundRecord`].
 pub fn format_round_key(round: Version) -> String {
     format!("round-{round}")
 }
@@ -76,6 +77,14 @@ pub fn parse_study_key(key: &str) -> (StudyIndex, &str) {
 
 pub fn encode_value(value: &impl Serialize) -> Vec<u8> {
     encode_record(ARCHIVE_FORMAT, value)
+}
+
+pub(crate) fn encode_round(mut record: RoundRecord, level: FeatureLevel) -> Vec<u8> {
+    if level < FeatureLevel::V5 || record.contributions.is_empty() {
+        return encode_value(&record);
+    }
+    record.pack_tokens();
+    encode_record(PACKED_ROUND_FORMAT, &record)
 }
 
 pub fn decode_value<T: DeserializeOwned>(encoded: &[u8]) -> Result<T, RecordError> {

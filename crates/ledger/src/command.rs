@@ -10,6 +10,7 @@ use moefed_protocol::admin::{ActionRecord, ActionRequest, Genesis};
 use moefed_protocol::backup::Restore;
 use moefed_protocol::evaluation::MetricReport;
 use moefed_protocol::fit::FitReport;
+use moefed_protocol::plan::RoundPlan;
 use moefed_protocol::privacy::SitePrivacy;
 use moefed_protocol::study::NewStudy;
 use moefed_protocol::{
@@ -82,6 +83,9 @@ pub enum Operation {
         round: Version,
         placement_epoch: u64,
         hashes: Arc<[Hash]>,
+        /// From feature level 5 on, `hashes` has only the stripes from each start up to each end, and the others stay.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        stripe_ranges: Option<Vec<[u32; 2]>>,
     },
     /// Replaces the set of versions that retention keeps because clients are downloading them.
     HoldVersions(BTreeSet<Version>),
@@ -192,7 +196,10 @@ impl RequiredLevel for Operation {
             Self::CheckDeadline { round } | Self::ReleaseRound { round } => combine_levels!(V1, round),
             Self::ReleaseVersions(versions) | Self::HoldVersions(versions) => combine_levels!(V2, versions),
             Self::ArchiveManifests(ids) | Self::EvictSubmissions(ids) => combine_levels!(V2, ids),
-            Self::PublishRound { round, placement_epoch, hashes: _ } => combine_levels!(V1, round, placement_epoch),
+            Self::PublishRound { round, placement_epoch, hashes: _, stripe_ranges: None } => {
+                combine_levels!(V1, round, placement_epoch)
+            }
+            Self::PublishRound { round: _, placement_epoch: _, hashes: _, stripe_ranges: Some(_) } => FeatureLevel::V5,
             Self::ExecuteAction { operator, request } => combine_levels!(V1, operator, request),
             Self::EnrolSite { invitation_id, token_hash } => combine_levels!(V5, invitation_id, token_hash),
             Self::SetSilentNodes(_) => FeatureLevel::V5,
@@ -223,6 +230,22 @@ impl RequiredLevel for Operation {
 }
 
 impl Operation {
+    /// Returns the entry that publishes `hashes`, which are those of all stripes, at `level`.
+    pub fn create_publication(plan: &RoundPlan, hashes: Vec<Hash>, level: FeatureLevel) -> Self {
+        let (round, placement_epoch) = (plan.round, plan.placement.epoch);
+        if level < FeatureLevel::V5 {
+            return Self::PublishRound { round, placement_epoch, hashes: hashes.into(), stripe_ranges: None };
+        }
+        let (mut ranges, mut changed_hashes) = (Vec::<[u32; 2]>::new(), Vec::new());
+        let stripes = (0..).zip(hashes.iter().zip(&*plan.versions[&plan.get_previous_version()]));
+        for (stripe, (hash, _)) in stripes.filter(|(_, (hash, previous_hash))| hash != previous_hash) {
+            let start = ranges.pop_if(|[_, end]| *end == stripe).map_or(stripe, |[start, _]| start);
+            ranges.push([start, stripe + 1]);
+            changed_hashes.push(*hash);
+        }
+        Self::PublishRound { round, placement_epoch, hashes: changed_hashes.into(), stripe_ranges: Some(ranges) }
+    }
+
     /// Returns the entry that applies this `CreateCluster` or `RestoreCluster` at `feature_level`.
     pub fn wrap_first_entry(self, feature_level: FeatureLevel) -> Self {
         match feature_level {

@@ -16,7 +16,7 @@ use moefed_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::archive::{ArchiveRecords, encode_value, format_round_key};
+use crate::archive::{ArchiveRecords, encode_round, encode_value, format_round_key};
 use crate::state::{check_hash_count, create_conflict};
 use crate::{Ledger, Outcome, Response};
 
@@ -68,6 +68,16 @@ pub struct Round {
 pub(crate) struct Revert {
     pub target: Version,
     pub round: Version,
+}
+
+/// Returns `previous` with `changes` in the stripes of `ranges`, or `None` if their lengths do not fit.
+fn replace_hashes(previous: &[Hash], ranges: &[[u32; 2]], mut changes: &[Hash]) -> Option<Arc<[Hash]>> {
+    let mut hashes = Arc::<[Hash]>::from(previous);
+    for [start, end] in ranges {
+        let target = Arc::make_mut(&mut hashes).get_mut(*start as usize..*end as usize)?;
+        target.copy_from_slice(changes.split_off(..target.len())?);
+    }
+    changes.is_empty().then_some(hashes)
 }
 
 impl Round {
@@ -174,6 +184,7 @@ impl Ledger {
                 Some(_) => state.uncounted_sites.clone(),
                 None => self.list_uncounted_sites(state),
             },
+            packed_tokens: None,
         })
     }
 
@@ -314,6 +325,7 @@ impl Ledger {
         round: Version,
         placement_epoch: u64,
         hashes: Arc<[Hash]>,
+        stripe_ranges: Option<Vec<[u32; 2]>>,
         time_ms: u64,
         archive: &mut ArchiveRecords,
     ) -> Response {
@@ -323,6 +335,17 @@ impl Ledger {
         if Some(round) != self.get_closing_round() {
             return Err(create_conflict(format!("round {round} is not closed")));
         }
+        let hashes = match stripe_ranges {
+            Some(ranges) => {
+                replace_hashes(&self.versions[&self.latest_version], &ranges, &hashes).ok_or_else(|| {
+                    ApiError::invalid_input(format!(
+                        "the stripe ranges do not fit the model and {} hashes",
+                        hashes.len()
+                    ))
+                })?
+            }
+            None => hashes,
+        };
         check_hash_count(&hashes, self.placement.stripes.len())?;
         let mut stripes = self.placement.stripes.iter().zip(self.versions[&self.latest_version].iter().zip(&*hashes));
         if stripes.any(|(stripe, (previous_hash, hash))| hash != previous_hash && stripe.epoch > placement_epoch) {
@@ -388,7 +411,8 @@ impl Ledger {
         self.reset_refusal_intervals();
         self.archive_evaluations(archive);
         let record = self.build_round_record(round).expect("the round being published is retained");
-        archive.push((format_round_key(round), encode_value(&RoundRecord { reverted_to, ..record })));
+        archive
+            .push((format_round_key(round), encode_round(RoundRecord { reverted_to, ..record }, self.feature_level)));
     }
 
     /// Returns the version that will hold the weights of `target`. Every earlier base is stale from this entry on.

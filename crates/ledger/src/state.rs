@@ -229,8 +229,8 @@ impl Ledger {
             Operation::ReleaseFreshBase(version) => self.release_fresh_base(version),
             Operation::ReleaseVersions(versions) => self.release_versions_early(&versions),
             Operation::ReleaseRound { round } => self.release_round_early(round),
-            Operation::PublishRound { round, placement_epoch, hashes } => {
-                self.publish_round(round, placement_epoch, hashes, time_ms, archive)
+            Operation::PublishRound { round, placement_epoch, hashes, stripe_ranges } => {
+                self.publish_round(round, placement_epoch, hashes, stripe_ranges, time_ms, archive)
             }
             Operation::ReportMetrics { site, report, sequence } => self.report_metrics(site, report, sequence),
             Operation::HoldVersions(versions) => self.hold_versions(versions),

@@ -20,6 +20,7 @@ pub mod magnitude;
 mod manifest_summary;
 pub mod model_files;
 pub mod package;
+pub mod packed_tokens;
 pub mod placement;
 pub mod plan;
 pub mod privacy;

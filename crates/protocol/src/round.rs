@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use utoipa::ToSchema;
 
 use crate::admin::AccountState;
 use crate::instructions::{Reservation, TrainingConfig};
+use crate::packed_tokens::PackedTokens;
 use crate::{
     Encoding, FeatureLevel, Hash, Magnitude, MergePolicy, RefusalReason, SubmissionId, TensorSet, TokenCounts, Version,
 };
@@ -43,6 +44,7 @@ pub struct Refusal {
 
 /// Times are Unix milliseconds on the clock of the node that proposed the entry.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self")]
 pub struct RoundRecord {
     pub round: Version,
     pub policy: MergePolicy,
@@ -80,6 +82,39 @@ pub struct RoundRecord {
     /// level 1 and for a revert.
     #[serde(default, skip_serializing_if = "crate::is_default")]
     pub uncounted_sites: BTreeMap<String, AccountState>,
+    /// Set by [`Self::pack_tokens`] only. Decoding moves the counts back into `contributions`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(ignore)]
+    pub packed_tokens: Option<PackedTokens>,
+}
+
+/// The format version of a stored record with `packed_tokens`, from feature level 5 on.
+pub const PACKED_ROUND_FORMAT: u32 = 2;
+
+impl RoundRecord {
+    /// Moves the contributions' counts into a form that is about a third as long.
+    pub fn pack_tokens(&mut self) {
+        let tokens = self.contributions.iter_mut().map(|contribution| std::mem::take(&mut contribution.tokens));
+        self.packed_tokens = Some(tokens.collect());
+    }
+}
+
+impl Serialize for RoundRecord {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for RoundRecord {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut record = Self::deserialize(deserializer)?;
+        if let Some(packed) = record.packed_tokens.take() {
+            let tokens = packed.unpack_counts(record.contributions.len());
+            let tokens = tokens.ok_or_else(|| serde::de::Error::custom("packed_tokens is malformed"))?;
+            record.contributions.iter_mut().zip(tokens).for_each(|(contribution, tokens)| contribution.tokens = tokens);
+        }
+        Ok(record)
+    }
 }
 
 pub fn compute_version_hash(stripe_hashes: &[Hash]) -> Hash {

@@ -153,6 +153,7 @@ impl Ledger {
         let count_bytes = |(stripe, record_bytes): (usize, &u64)| {
             hashes.clear();
             hashes.extend(versions.iter().map(|(_, stripe_hashes)| &stripe_hashes[stripe]));
+            hashes.dedup();
             hashes.sort_unstable();
             hashes.dedup();
             hashes.len() as u64 * record_bytes
@@ -160,32 +161,43 @@ impl Ledger {
         version_bytes.iter().enumerate().map(count_bytes).collect()
     }
 
-    /// Recomputes everything in `account` but the chunks of each stripe.
+    /// Recomputes the replica sets, and every tally's sums by set.
     fn regroup_account(&self, account: &mut StorageAccount) {
-        let mut indexes = BTreeMap::new();
-        (account.basis, account.sets) = (self.get_storage_basis(), Vec::new());
+        let (mut indexes, mut sets) = (BTreeMap::new(), Vec::new());
         let find_set_index = |stripe: &StripePlacement| {
             let mut set = StripePlacement { epoch: 0, ..stripe.clone() };
             set.replicas.sort_unstable();
             *indexes.entry(set).or_insert_with_key(|set| {
-                account.sets.push(set.clone());
-                account.sets.len() - 1
+                sets.push(set.clone());
+                sets.len() - 1
             })
         };
         account.set_indexes = self.placement.stripes.iter().map(find_set_index).collect();
+        account.sets = sets;
         let chunks = std::mem::take(&mut account.chunks).into_iter();
         account.chunks = chunks.map(|(class, tally)| (class, account.create_tally(tally.by_stripe))).collect();
-
         let layout = self.layout.as_ref().expect("an open cluster has a layout");
         let get_version_bytes = |stripe| get_record_bytes(layout.get_stripe(stripe).get_f32_bytes()) as u64;
-        let version_bytes = Vec::from_iter(layout.iterate_stripes().map(get_version_bytes));
+        account.version = account.create_tally(layout.iterate_stripes().map(get_version_bytes).collect());
+    }
+
+    /// Recomputes what depends on the changed parts of the basis. Each part takes time in the number of stripes.
+    fn update_basis(&self, account: &mut StorageAccount) {
+        let basis = self.get_storage_basis();
+        let is_regrouped = account.sets.is_empty() || account.basis.placement_epoch != basis.placement_epoch;
+        if is_regrouped {
+            self.regroup_account(account);
+        }
+        let version_bytes = &account.version.by_stripe;
+        if is_regrouped || account.basis.versions != basis.versions {
+            account.weights = account.create_tally(self.count_weights_bytes(version_bytes, &BTreeSet::new()));
+        }
         let closing_chunks = self.get_closing_round().and_then(|round| account.chunks.get(&ChunkClass::Round(round)));
         let closing_bytes = version_bytes.iter().enumerate().map(|(stripe, record_bytes)| {
             record_bytes * u64::from(closing_chunks.is_some_and(|tally| tally.by_stripe[stripe] > 0))
         });
         account.closing_weights = account.create_tally(closing_bytes.collect());
-        account.weights = account.create_tally(self.count_weights_bytes(&version_bytes, &BTreeSet::new()));
-        account.version = account.create_tally(version_bytes);
+        account.basis = basis;
     }
 
     /// Builds the account from the manifests that are in the state.
@@ -199,7 +211,7 @@ impl Ledger {
                 count_stripe_bytes(&record.manifest, &mut tally.by_stripe);
             }
         }
-        self.regroup_account(&mut account);
+        self.update_basis(&mut account);
         account
     }
 
@@ -214,7 +226,7 @@ impl Ledger {
             .retain(|class, _| !matches!(class, ChunkClass::Round(round) if !self.rounds.contains_key(round)));
         account.uncounted_rounds.retain(|round| self.rounds.contains_key(round));
         if account.basis != self.get_storage_basis() {
-            self.regroup_account(&mut account);
+            self.update_basis(&mut account);
         }
         self.storage = Some(account);
     }

@@ -247,7 +247,7 @@ impl Harness {
     pub fn create_publication(&self, round: Version) -> Operation {
         let placement = self.get_study().get_placement();
         let hashes = vec![Hash::compute(&round.0.to_le_bytes()); placement.stripes.len()].into();
-        Operation::PublishRound { round, placement_epoch: placement.epoch, hashes }
+        Operation::PublishRound { round, placement_epoch: placement.epoch, hashes, stripe_ranges: None }
     }
 
     pub fn publish_round(&mut self) {

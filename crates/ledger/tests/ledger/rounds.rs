@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use moefed_ledger::plan::plan_round;
 use moefed_ledger::{Operation, Outcome};
 use moefed_protocol::admin::AdminAction;
-use moefed_protocol::{ErrorCode, GateWeighting, RefusalReason, Version};
+use moefed_protocol::{ErrorCode, FeatureLevel, GateWeighting, Hash, RefusalReason, Version};
 use moefed_record::encode_message;
 
 use crate::harness::{Harness, PERIOD_MS, assert_error};
@@ -146,12 +147,39 @@ fn publication_needs_a_closed_round_and_the_current_placement() {
 }
 
 #[test]
+fn publication_from_level_5_on_carries_only_the_changed_hashes() {
+    let mut harness = Harness::new();
+    harness.submit(0, 0);
+    harness.close_round().unwrap();
+    let plan = plan_round(&harness.ledger, Version(1), &Default::default()).unwrap();
+    let mut expected_hashes = plan.versions[&Version(0)].to_vec();
+    [0, 1, 3].into_iter().for_each(|stripe| expected_hashes[stripe] = Hash::compute(&[stripe as u8; 7]));
+    let create_publication = |level| Operation::create_publication(&plan, expected_hashes.clone(), level);
+    assert!(matches!(create_publication(FeatureLevel::V4), Operation::PublishRound { stripe_ranges: None, .. }));
+    let Operation::PublishRound { round, placement_epoch, hashes, stripe_ranges } =
+        create_publication(FeatureLevel::V5)
+    else {
+        panic!("expected a publication")
+    };
+    assert_eq!((hashes.len(), stripe_ranges), (3, Some(vec![[0, 2], [3, 4]])));
+    for ranges in [vec![[0, 2]], vec![[0, 4]], vec![[2, 0]], vec![[9000, 9003]]] {
+        let (hashes, stripe_ranges) = (hashes.clone(), Some(ranges));
+        let result = harness.apply(Operation::PublishRound { round, placement_epoch, hashes, stripe_ranges });
+        assert_error(result, ErrorCode::InvalidInput, "do not fit");
+    }
+    harness.apply(create_publication(FeatureLevel::V5)).unwrap();
+    assert_eq!(**harness.ledger.get_version(Version(1)).unwrap(), expected_hashes);
+}
+
+#[test]
 fn published_version_never_changes() {
     let mut harness = Harness::new();
     harness.run_rounds(2);
     let previous_ledger = harness.ledger.clone();
     let hashes = harness.ledger.get_version(Version(0)).unwrap().clone();
-    harness.apply(Operation::PublishRound { round: Version(2), placement_epoch: 0, hashes }).unwrap();
+    harness
+        .apply(Operation::PublishRound { round: Version(2), placement_epoch: 0, hashes, stripe_ranges: None })
+        .unwrap();
     assert_eq!(harness.ledger, previous_ledger);
 }
 

@@ -86,8 +86,8 @@ impl RoundDriver {
     async fn collect_hashes(&self, round: Version) -> Result<Operation, ApiError> {
         let plan = self.find_plan(round, RoundPhase::Closing);
         let plan = plan.ok_or_else(|| ApiError::unavailable(format!("round {round} is not closing")))?;
-        let hashes = collect_round_hashes(&plan, &self.replica.peers).await?.into();
-        Ok(Operation::PublishRound { round, placement_epoch: plan.placement.epoch, hashes })
+        let hashes = collect_round_hashes(&plan, &self.replica.peers).await?;
+        Ok(Operation::create_publication(&plan, hashes, self.ledger.read(Ledger::get_feature_level)))
     }
 }
 

@@ -388,9 +388,9 @@ impl Cluster {
             }
         };
         let result = tokio::time::timeout(Duration::from_secs(120), collect).await.unwrap();
-        let Operation::PublishRound { hashes, .. } = &result else { panic!("unexpected operation {result:?}") };
-        assert_eq!(**hashes, self.weights.iter().map(|stripe| hash_weights(stripe)).collect::<Vec<_>>());
         self.apply_operation(result);
+        let hashes = self.ledger.ledger.read().get_version(round).cloned().expect("the round is published");
+        assert_eq!(*hashes, self.weights.iter().map(|stripe| hash_weights(stripe)).collect::<Vec<_>>());
     }
 
     pub async fn run_round(&mut self) -> Submission {

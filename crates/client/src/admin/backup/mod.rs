@@ -28,7 +28,7 @@ use moefed_platform::{File, FileSystem, OpenMode};
 use moefed_protocol::admin::ActionRecord;
 use moefed_protocol::backup::{Backup, LOST_RECORD};
 use moefed_protocol::limits::validate_name;
-use moefed_protocol::round::RoundRecord;
+use moefed_protocol::round::{PACKED_ROUND_FORMAT, RoundRecord};
 use moefed_protocol::{Hash, ModelLayout, StripeIndex, Version};
 use moefed_record::decode_record;
 use serde::{Deserialize, Serialize};
@@ -275,7 +275,7 @@ impl BackupDirectory {
     /// Returns the highest version that an intact record shows as published before `time_ms`.
     pub(super) async fn find_latest_version_before(&self, time_ms: u64) -> Option<Version> {
         let values = self.read_intact_records(|key| key.starts_with(ROUND_KEY_PREFIX)).await;
-        (values.into_iter().filter_map(|(_, value)| decode_record::<RoundRecord>(BACKUP_FORMAT, &value).ok()))
+        (values.into_iter().filter_map(|(_, value)| decode_record::<RoundRecord>(PACKED_ROUND_FORMAT, &value).ok()))
             .filter(|record| record.published_at_ms.is_some_and(|published_at_ms| published_at_ms < time_ms))
             .map(|record| record.round)
             .max()

@@ -11,13 +11,12 @@ use moefed_platform::process::run_blocking;
 use moefed_protocol::backup::{LOST_RECORD, RecordQuery, format_version_key};
 use moefed_protocol::evaluation::MAX_REPORT_AGE;
 use moefed_protocol::limits::MAX_STALENESS;
-use moefed_protocol::round::RoundRecord;
+use moefed_protocol::round::{PACKED_ROUND_FORMAT, RoundRecord};
 use moefed_protocol::{ErrorCode, FeatureLevel};
 use moefed_record::{decode_message, decode_record, encode_message};
 
 use super::{
-    ARCHIVE_FILE, BACKUP_FORMAT, BackupDamage, BackupDirectory, BackupIndex, CONCURRENT_PAGE_COUNT, ROUND_KEY_PREFIX,
-    list_pages,
+    ARCHIVE_FILE, BackupDamage, BackupDirectory, BackupIndex, CONCURRENT_PAGE_COUNT, ROUND_KEY_PREFIX, list_pages,
 };
 use crate::connection::Request;
 use crate::{Admin, Result};
@@ -80,7 +79,7 @@ impl Admin {
 
     /// Returns whether the cluster has published the round of `encoded_record` at the same time, with the same weights.
     async fn has_same_round(&self, encoded_record: &[u8]) -> Result<bool> {
-        let Ok(saved) = decode_record::<RoundRecord>(BACKUP_FORMAT, encoded_record) else { return Ok(false) };
+        let Ok(saved) = decode_record::<RoundRecord>(PACKED_ROUND_FORMAT, encoded_record) else { return Ok(false) };
         let get_identity = |record: &RoundRecord| record.published_at_ms.zip(record.version_hash);
         match self.get_round_record(saved.round).await {
             Err(error) if matches!(error.get_api_code(), Some(ErrorCode::NotFound | ErrorCode::Released)) => Ok(false),
