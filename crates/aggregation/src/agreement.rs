@@ -115,7 +115,7 @@ pub async fn collect_round_hashes(plan: &RoundPlan, peers: &Peers) -> Result<Vec
 
 #[cfg(test)]
 mod tests {
-    use moefed_protocol::StripePlacement;
+    use moefed_protocol::{StripePlacement, StripeTable};
 
     use super::*;
 
@@ -125,7 +125,7 @@ mod tests {
     fn different_hashes_are_disputed_until_a_majority_agrees() {
         let placement = StripePlacement::new([0, 1, 2].map(NodeId).to_vec());
         let mut reports = HashReports {
-            placement: &Placement { epoch: 0, stripes: vec![placement].into() },
+            placement: &Placement { epoch: 0, stripes: StripeTable::from_iter([placement]).into() },
             hashes: vec![Hash::default()],
             undecided: [STRIPE].into(),
             by_node: BTreeMap::new(),

@@ -5,15 +5,15 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use moefed_protocol::{
-    ApiError, Hash, ManifestSummary, NodeId, NodeSpec, Placement, StripeIndex, StripePlacement, SubmissionId, Version,
+    ApiError, Hash, ManifestSummary, ModelLayout, NodeId, NodeSpec, Placement, StripeIndex, StripePlacement,
+    SubmissionId, Version,
 };
 use moefed_store::BlobKey;
 
 /// The catalog's contents at one revision.
 pub struct ExpectedBlobs {
     pub placement: Placement,
-    /// The size of each stripe's weights.
-    pub stripe_bytes: Vec<u64>,
+    pub layout: Arc<ModelLayout>,
     /// The stripe hashes of each retained version.
     pub versions: BTreeMap<Version, Arc<[Hash]>>,
     /// Each retained submission with the version that it is part of. Without one, its chunks are still being uploaded.

@@ -86,8 +86,10 @@ pub(crate) struct Scanner {
     corrupt_blob_count: u64,
     /// Committed submissions whose chunks are all here, with the bytes of those chunks.
     complete_submissions: BTreeMap<SubmissionId, ChunkBytes>,
-    /// The retained versions at the last scan, if none of their weights was missing.
-    complete_versions: Vec<Version>,
+    /// The retained versions whose weights are all here.
+    complete_versions: BTreeSet<Version>,
+    /// That of the last scan of all weights.
+    version_bytes: u64,
     /// A change of this invalidates `complete_versions`.
     removed_weights_count: u64,
     /// The manifests of the submissions with missing chunks, so that each scan need not load them.
@@ -134,29 +136,40 @@ impl Scanner {
             }
         }
         let node = replica.peers.node_id;
-        for (stripe, placement) in expected.placement.iterate_stripes() {
-            let is_complete = inventory.unscanned_count == 0 && !incomplete_stripes.contains(&stripe);
-            if is_complete && placement.awaits_report_of(node) && placement.is_held_by(node) {
-                inventory.completed_moves.push((stripe, placement.epoch));
+        for stripe in expected.placement.select_stripes(|it| it.awaits_report_of(node) && it.is_held_by(node)) {
+            if inventory.unscanned_count == 0 && !incomplete_stripes.contains(&stripe) {
+                inventory.completed_moves.push((stripe, expected.placement.get_stripe(stripe).epoch));
             }
         }
         inventory
     }
 
     fn scan_weights(&mut self, replica: &Replica, expected: &ExpectedBlobs) -> Inventory {
-        let ExpectedBlobs { placement, stripe_bytes, versions, .. } = expected;
+        let ExpectedBlobs { placement, layout, versions, .. } = expected;
         let (&latest_version, latest_hashes) = versions.last_key_value().expect("the latest version is retained");
-        let (mut missing_blobs, mut version_bytes) = (Vec::new(), 0);
-        let are_weights_complete = self.complete_versions.iter().eq(versions.keys());
-        let node = replica.peers.node_id;
-        for (stripe, holders) in placement.iterate_stripes().filter(|(_, stripe)| stripe.is_held_by(node)) {
-            let is_incoming = !is_counted(holders, node);
-            let length = stripe_bytes[stripe.to_usize()];
-            version_bytes += get_record_bytes(length as usize) as u64;
-            let mut visited_hashes = BTreeSet::new();
-            for (version, hashes) in versions.iter().filter(|_| !are_weights_complete) {
+        let (complete, unchecked): (Vec<_>, Vec<_>) =
+            versions.iter().partition(|(version, _)| self.complete_versions.contains(version));
+        let (node, mut missing_blobs, mut visited_hashes) = (replica.peers.node_id, Vec::new(), Vec::new());
+        let get_length = |stripe| layout.get_stripe(stripe).get_f32_bytes() as u64;
+        let iterate_held_stripes = || placement.select_stripes(|holders| holders.is_held_by(node));
+        if complete.is_empty() {
+            self.version_bytes = count_record_bytes(iterate_held_stripes().map(get_length));
+        }
+        self.complete_versions = versions.keys().copied().collect();
+        for stripe in iterate_held_stripes().take_while(|_| !unchecked.is_empty()) {
+            let holders = placement.get_stripe(stripe);
+            visited_hashes.clear();
+            visited_hashes.extend(complete.last().map(|(_, hashes)| (hashes[stripe.to_usize()], true)));
+            for &(version, hashes) in &unchecked {
                 let blob = BlobId::for_weights(stripe, hashes[stripe.to_usize()]);
-                if visited_hashes.insert(blob.hash) && !replica.contains_blob(blob) {
+                let known_presence = visited_hashes.iter().rfind(|(hash, _)| *hash == blob.hash).map(|(_, it)| *it);
+                let is_present = known_presence.unwrap_or_else(|| replica.contains_blob(blob));
+                visited_hashes.push((blob.hash, is_present));
+                if !is_present {
+                    self.complete_versions.remove(version);
+                }
+                if !is_present && known_presence.is_none() {
+                    let (length, is_incoming) = (get_length(stripe), !is_counted(holders, node));
                     let is_urgent = blob.hash == latest_hashes[stripe.to_usize()];
                     // No site has a copy of weights, so a replica does not wait for a failure to fetch them.
                     let is_critical =
@@ -172,8 +185,7 @@ impl Scanner {
                 }
             }
         }
-        self.complete_versions = versions.keys().copied().filter(|_| missing_blobs.is_empty()).collect();
-        Inventory { missing_blobs, latest_version, version_bytes, ..Inventory::default() }
+        Inventory { missing_blobs, latest_version, version_bytes: self.version_bytes, ..Inventory::default() }
     }
 
     fn update_pending_bytes(&mut self, replica: &Replica, expected: &ExpectedBlobs) {

@@ -202,6 +202,19 @@ impl Replica {
         self.cache.get_or_load(blob.get_key(), size_bytes, load).await.map(Weights::from_aligned_bytes)
     }
 
+    /// Reads those of the weights `blobs` that are stored and not cached. They stay cached while the result exists.
+    pub async fn prefetch_weights(&self, blobs: impl Iterator<Item = BlobId>) -> Vec<Bytes> {
+        let keys = Vec::from_iter(blobs.map(|blob| blob.get_key()).filter(|key| !self.cache.contains_key(key)));
+        // A single read gains nothing here.
+        if keys.len() < 2 {
+            return Vec::new();
+        }
+        let insert =
+            |(key, data): (_, Option<_>)| Some(self.cache.insert_entry(key, Weights::from_blob(data?).into_bytes()));
+        let blobs = self.store.get_batch(keys.clone()).await;
+        keys.into_iter().zip(blobs).filter_map(insert).collect()
+    }
+
     /// Returns `local_limit` if the store has all the weights `hashes`. Work that may wait for a peer has a separate limit,
     /// so that it cannot block the work on other stripes.
     pub fn select_work_limit<'a>(

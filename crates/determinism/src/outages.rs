@@ -37,7 +37,9 @@ fn choose_victims(world: &World) -> Vec<usize> {
     if stripes.is_empty() {
         return Vec::new();
     }
-    let mut holders = Vec::from_iter(world.choose_item(&stripes).iterate_holders().map(|node| node.0 as usize));
+    let mut holders = Vec::from_iter(
+        world.choose_item(&Vec::from_iter(stripes.iter().cloned())).iterate_holders().map(|node| node.0 as usize),
+    );
     while holders.len() > 2 {
         holders.swap_remove(world.simulation.choose_index(holders.len()));
     }

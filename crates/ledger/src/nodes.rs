@@ -119,7 +119,8 @@ impl Ledger {
     }
 
     pub(crate) fn retire_node(&mut self, name: &str, state: NodeState) -> Result<(), ApiError> {
-        let replica_count = self.placement.stripes.iter().map(|stripe| stripe.replicas.len()).max().unwrap_or(1);
+        let replica_count =
+            self.placement.stripes.iterate_distinct().map(|stripe| stripe.replicas.len()).max().unwrap_or(1);
         let other_count = self.nodes.values().filter(|other| other.is_eligible() && other.spec.name != name).count();
         // Only an open study's stripes can move.
         let is_named = |node| self.nodes[&node].spec.name == name;
@@ -163,7 +164,7 @@ impl Ledger {
 
     /// In a named study it does nothing, and the default study calls it after the entry.
     pub(crate) fn remove_empty_nodes(&mut self) {
-        let is_held = |node| self.iterate_all_stripes().any(|stripe| stripe.is_held_by(node));
+        let is_held = |node| self.iterate_distinct_placements().any(|stripe| stripe.is_held_by(node));
         let leaving_nodes = self.nodes.values().filter(|it| it.state == NodeState::Removing && self.is_default_study());
         for id in Vec::from_iter(leaving_nodes.map(|record| record.spec.id).filter(|node| !is_held(*node))) {
             let record = self.nodes.remove(&id).expect("the id is that of a member");
@@ -180,9 +181,7 @@ impl Ledger {
         }
         self.placement.epoch += 1;
         for (stripe, replica_move) in plan.changes {
-            let stripe = self.placement.get_stripe_mut(stripe);
-            stripe.replica_move = replica_move;
-            stripe.epoch = plan.placement_epoch + 1;
+            self.placement.update_stripe(stripe, |stripe| stripe.replica_move = replica_move);
         }
         self.remove_empty_nodes();
         Ok(Outcome::Applied)
@@ -196,9 +195,7 @@ impl Ledger {
         self.placement.epoch += 1;
         for (substitution, stripes) in &plan.changes {
             for stripe in stripes {
-                let stripe = self.placement.get_stripe_mut(*stripe);
-                substitution.apply_to(stripe);
-                stripe.epoch = plan.placement_epoch + 1;
+                self.placement.update_stripe(*stripe, |stripe| substitution.apply_to(stripe));
             }
         }
         self.remove_empty_nodes();
@@ -208,14 +205,10 @@ impl Ledger {
     pub(crate) fn complete_moves(&mut self, moves: &[(StripeIndex, u64)]) -> Response {
         let next_epoch = self.placement.epoch + 1;
         for (stripe, move_epoch) in moves {
-            let stripe = Arc::make_mut(&mut self.placement.stripes)
-                .get_mut(stripe.to_usize())
-                .filter(|stripe| stripe.epoch == *move_epoch);
-            if let Some(stripe) = stripe.filter(|stripe| stripe.replica_move.is_some() || stripe.has_any_substitutes())
-            {
-                stripe.complete_transition();
-                stripe.epoch = next_epoch;
+            let placement = self.placement.stripes.get(stripe.to_usize()).filter(|it| it.epoch == *move_epoch);
+            if placement.is_some_and(|it| it.replica_move.is_some() || it.has_any_substitutes()) {
                 self.placement.epoch = next_epoch;
+                self.placement.update_stripe(*stripe, |stripe| stripe.complete_transition());
             }
         }
         self.remove_empty_nodes();

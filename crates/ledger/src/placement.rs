@@ -10,7 +10,7 @@ use std::collections::binary_heap::PeekMut;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use moefed_protocol::limits::REPLICA_COUNT;
-use moefed_protocol::{Capacity, FeatureLevel, NodeSpec, Placement, StripePlacement};
+use moefed_protocol::{Capacity, FeatureLevel, NodeSpec, Placement, StripePlacement, StripeTable};
 
 /// The fixed-point unit of relative loads.
 const LOAD_SCALE: i64 = 1 << 32;
@@ -92,7 +92,7 @@ pub fn compute_initial_placement<'a>(
         && zone_sizes.len() > 1
         && count_pairs(place_on_intervals) < count_pairs(place_on_ring);
     let place = if uses_intervals { place_on_intervals } else { place_on_ring };
-    Placement { epoch: 0, stripes: place(&nodes, stripe_count).into() }
+    Placement { epoch: 0, stripes: StripeTable::from_iter(place(&nodes, stripe_count)).into() }
 }
 
 /// Counts the ordered pairs of nodes that share one of `stripes`.

@@ -15,7 +15,9 @@ use std::sync::Arc;
 
 use moefed_protocol::limits::REPLICA_COUNT;
 use moefed_protocol::placement::ReplicaMove;
-use moefed_protocol::{Capacity, FeatureLevel, ModelLayout, NodeId, Placement, StripeIndex, StripePlacement};
+use moefed_protocol::{
+    Capacity, FeatureLevel, ModelLayout, NodeId, Placement, StripeIndex, StripePlacement, StripeTable,
+};
 use serde::{Deserialize, Serialize};
 
 use self::balancer::Balancer;
@@ -55,9 +57,9 @@ struct Loads<'a> {
 }
 
 impl<'a> Loads<'a> {
-    fn count_stripes(stripes: &[StripePlacement], capacities: &'a BTreeMap<NodeId, Capacity>) -> Self {
+    fn count_stripes(stripes: &StripeTable, capacities: &'a BTreeMap<NodeId, Capacity>) -> Self {
         let mut loads = Self { stripe_counts: BTreeMap::new(), capacities };
-        for stripe in stripes {
+        for stripe in stripes.iter() {
             stripe.replicas.iter().for_each(|node| *loads.stripe_counts.entry(*node).or_default() += 1);
             stripe.replica_move.into_iter().for_each(|replica_move| loads.apply_move(replica_move));
         }

@@ -12,7 +12,8 @@ use moefed_protocol::admin::AccountState;
 use moefed_protocol::instructions::{Reservation, ReservationMode, TrainingConfig};
 use moefed_protocol::round::{Contribution, Refusal, RoundRecord, compute_version_hash};
 use moefed_protocol::{
-    ApiError, ExpertIndex, FeatureLevel, Group, Hash, MergePolicy, RefusalReason, Settings, SubmissionId, Version,
+    ApiError, ExpertIndex, FeatureLevel, Group, Hash, MergePolicy, RefusalReason, Settings, StripeIndex, SubmissionId,
+    Version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -347,8 +348,9 @@ impl Ledger {
             None => hashes,
         };
         check_hash_count(&hashes, self.placement.stripes.len())?;
-        let mut stripes = self.placement.stripes.iter().zip(self.versions[&self.latest_version].iter().zip(&*hashes));
-        if stripes.any(|(stripe, (previous_hash, hash))| hash != previous_hash && stripe.epoch > placement_epoch) {
+        let previous_hashes = &self.versions[&self.latest_version];
+        let is_changed = |stripe: StripeIndex| hashes[stripe.to_usize()] != previous_hashes[stripe.to_usize()];
+        if self.placement.select_stripes(|stripe| stripe.epoch > placement_epoch).any(is_changed) {
             return Ok(Outcome::PlacementChanged);
         }
         self.rounds.get_mut(&round).expect("the closing round is retained").published_at_ms = Some(time_ms);

@@ -107,9 +107,9 @@ impl Ledger {
         }
     }
 
-    /// Yields the placement of every stripe of every study.
-    pub fn iterate_all_stripes(&self) -> impl Iterator<Item = &StripePlacement> {
-        self.iterate_studies().flat_map(|(_, study)| study.placement.stripes.iter())
+    /// Yields the distinct placements of each study's stripes.
+    pub fn iterate_distinct_placements(&self) -> impl Iterator<Item = &StripePlacement> {
+        self.iterate_studies().flat_map(|(_, study)| study.placement.stripes.iterate_distinct())
     }
 
     pub fn get_study_state(&self) -> StudyState {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{NodeId, StripeIndex};
+use crate::{NodeId, StripeIndex, StripeTable};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct NodeSpec {
@@ -166,12 +166,12 @@ impl StripePlacement {
     }
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {
     /// Increases with every change to any stripe or to the list of nodes.
     pub epoch: u64,
     /// Shared, because each plan, scan and digest copies the placement.
-    pub stripes: Arc<Vec<StripePlacement>>,
+    pub stripes: Arc<StripeTable>,
 }
 
 impl Placement {
@@ -180,9 +180,19 @@ impl Placement {
         &self.stripes[stripe.to_usize()]
     }
 
-    /// Panics like [`Self::get_stripe`].
-    pub fn get_stripe_mut(&mut self, stripe: StripeIndex) -> &mut StripePlacement {
-        &mut Arc::make_mut(&mut self.stripes)[stripe.to_usize()]
+    /// The stripe gets the current epoch. Panics like [`Self::get_stripe`].
+    pub fn update_stripe(&mut self, stripe: StripeIndex, update: impl FnOnce(&mut StripePlacement)) {
+        Arc::make_mut(&mut self.stripes).update_stripe(stripe.to_usize(), |placement| {
+            update(placement);
+            placement.epoch = self.epoch;
+        });
+    }
+
+    /// Yields the stripes whose placements satisfy `predicate`, which is called only for the distinct ones.
+    pub fn select_stripes(&self, predicate: impl Fn(&StripePlacement) -> bool) -> impl Iterator<Item = StripeIndex> {
+        let max_count = self.stripes.count_stripes(&predicate);
+        let stripes = (0..).map(StripeIndex).zip(self.stripes.map_stripes(predicate));
+        stripes.filter_map(|(stripe, is_selected)| is_selected.then_some(stripe)).take(max_count)
     }
 
     pub fn iterate_stripes(&self) -> impl Iterator<Item = (StripeIndex, &StripePlacement)> {

@@ -176,8 +176,8 @@ fn list_study_gauges(ledger: &Ledger, view: &ClusterView, shard: &ShardReport) -
     let load = view.load.plan.0.unwrap_or_default();
     let acknowledged_count = ledger.get_acknowledged_count();
     let is_writable = |node| !view.down_nodes.contains(&node) && !view.unwritable_nodes.contains(&node);
-    let blocked_count = stripes.iter().filter(|stripe| !stripe.has_majority(is_writable)).count();
-    let moving_count = stripes.iter().filter(|stripe| stripe.replica_move.is_some()).count();
+    let blocked_count = stripes.count_stripes(|stripe| !stripe.has_majority(is_writable));
+    let moving_count = stripes.count_stripes(|stripe| stripe.replica_move.is_some());
     vec![
         ("version", "The latest published version", ledger.get_latest_version().0 as f64),
         ("rounds_paused", "1 while rounds are paused", ledger.is_paused().into()),

@@ -36,8 +36,8 @@ pub(crate) fn list_problems(
     let mut problems = list_blocking_problems(ledger, probes, view);
     let has_space =
         |node| probes.find_probe(node).is_some_and(|it| it.report.can_write() && it.report.shard.unreserved_bytes > 0);
-    let can_continue =
-        problems.is_empty() && ledger.get_placement().stripes.iter().all(|stripe| stripe.has_majority(has_space));
+    let can_continue = problems.is_empty()
+        && ledger.get_placement().stripes.iterate_distinct().all(|stripe| stripe.has_majority(has_space));
     let down_node_effect = if can_continue { " Rounds continue without it." } else { "" };
     problems.extend(view.digests.diverged_nodes.iter().map(|node| {
         let name = probes.get_name(*node);
@@ -116,14 +116,17 @@ pub(crate) fn list_problems(
 fn list_blocking_problems(ledger: &Ledger, probes: &NodeProbes, view: &ClusterView) -> Vec<String> {
     let mut problems = Vec::from_iter(describe_ledger(ledger, probes));
     if let Some(layout) = ledger.get_layout() {
-        let is_reachable = |_, node| probes.find_probe(node).is_some();
-        let is_writable = |_, node| probes.find_probe(node).is_some_and(|probe| probe.report.can_write());
-        if let Some(description) = describe_missing_majority(ledger, layout.iterate_stripes(), is_reachable) {
+        let describe_stripes = |is_available: &dyn Fn(NodeId) -> bool| {
+            let stripes = ledger.get_placement().select_stripes(|stripe| !stripe.has_majority(is_available));
+            describe_missing_majority(ledger, stripes, |_, node| is_available(node))
+        };
+        let is_writable = |node| probes.find_probe(node).is_some_and(|probe| probe.report.can_write());
+        if let Some(description) = describe_stripes(&|node| probes.find_probe(node).is_some()) {
             problems.push(format!(
                 "There is {description}. Submissions and rounds that need them are blocked. Start these nodes, and do \
                  not wipe or remove them. If they run, repair their links to the voters' peer ports (runbook MoefedStripesWithoutMajority)."
             ));
-        } else if let Some(description) = describe_missing_majority(ledger, layout.iterate_stripes(), is_writable) {
+        } else if let Some(description) = describe_stripes(&is_writable) {
             problems.push(format!(
                 "There is {description}, which are down or cannot write. Submissions and rounds that need them are \
                  blocked. Start these nodes or repair their disks, and do not wipe or remove them (runbook \
@@ -392,13 +395,14 @@ fn describe_lost_history(probes: &NodeProbes) -> Option<String> {
 }
 
 fn describe_substitutes(ledger: &Ledger, probes: &NodeProbes) -> Option<String> {
-    let stripes = ledger.get_placement().stripes.iter().filter(|stripe| stripe.has_any_substitutes());
-    let nodes = stripes.clone().flat_map(|stripe| stripe.substitutes.iter().chain(&stripe.former_substitutes));
+    let stripes = &ledger.get_placement().stripes;
+    let nodes =
+        stripes.iterate_distinct().flat_map(|stripe| stripe.substitutes.iter().chain(&stripe.former_substitutes));
     let names = format_list(BTreeSet::from_iter(nodes).into_iter().map(|node| probes.get_name(*node)));
     (!names.is_empty()).then(|| {
         format!(
             "{} stripes have substitutes on {names}, until their replicas have caught up or are replaced.",
-            stripes.count()
+            stripes.count_stripes(StripePlacement::has_any_substitutes)
         )
     })
 }
@@ -406,14 +410,14 @@ fn describe_substitutes(ledger: &Ledger, probes: &NodeProbes) -> Option<String> 
 fn describe_placement(ledger: &Ledger, probes: &NodeProbes) -> Vec<String> {
     let stripes = &ledger.get_placement().stripes;
     let is_stuck_on = |node, stripe: &StripePlacement| stripe.replica_move.is_none() && stripe.is_held_by(node);
-    let moving_count = stripes.iter().filter(|stripe| stripe.replica_move.is_some()).count();
+    let moving_count = stripes.count_stripes(|stripe| stripe.replica_move.is_some());
     if moving_count > 0 {
         return vec![format!("{moving_count} stripes are moving to other nodes.")];
     }
     let retiring_nodes =
         ledger.iterate_nodes().filter(|node| !node.is_eligible() && ledger.is_open()).map(|node| node.spec.id);
     retiring_nodes
-        .filter(|node| stripes.iter().any(|stripe| is_stuck_on(*node, stripe)))
+        .filter(|node| stripes.iterate_distinct().any(|stripe| is_stuck_on(*node, stripe)))
         .map(|node| {
             format!(
                 "{} is out of service but still holds stripes: add a node if there is no spare, or if no other node \

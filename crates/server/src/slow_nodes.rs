@@ -5,7 +5,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use moefed_protocol::{NodeId, StripePlacement};
+use moefed_protocol::{NodeId, StripePlacement, StripeTable};
 use serde::{Deserialize, Serialize};
 
 /// A single reporter may itself be the cause.
@@ -36,7 +36,7 @@ impl SlowNodes {
     }
 
     /// Returns the state one tick later. `late_replicas` yields a node once for each node that reports it as late.
-    pub fn compute_next(&self, late_replicas: impl Iterator<Item = NodeId>, stripes: &[StripePlacement]) -> Self {
+    pub fn compute_next(&self, late_replicas: impl Iterator<Item = NodeId>, stripes: &StripeTable) -> Self {
         let mut report_counts = BTreeMap::<NodeId, usize>::new();
         late_replicas.for_each(|node| *report_counts.entry(node).or_default() += 1);
         let mut tick_counts = self.tick_counts.clone();
@@ -66,7 +66,7 @@ impl SlowNodes {
         for node in candidates {
             if !excluded_nodes.contains(&node) {
                 nodes.insert(node);
-                let held_stripes = stripes.iter().filter(|stripe| stripe.is_held_by(node));
+                let held_stripes = stripes.iterate_distinct().filter(|stripe| stripe.is_held_by(node));
                 excluded_nodes.extend(held_stripes.flat_map(StripePlacement::iterate_holders));
             }
         }
@@ -81,7 +81,7 @@ mod tests {
     /// Advances `slow_nodes` by one tick in a cluster of two replica sets, and returns the slow nodes.
     fn advance_tick(slow_nodes: &mut SlowNodes, late_replicas: &[u32]) -> Vec<u32> {
         let create_stripe = |nodes: [u32; 3]| StripePlacement::new(nodes.map(NodeId).to_vec());
-        let stripes = [[0, 1, 2], [3, 4, 5]].map(create_stripe);
+        let stripes = StripeTable::from_iter([[0, 1, 2], [3, 4, 5]].map(create_stripe));
         *slow_nodes = slow_nodes.compute_next(late_replicas.iter().copied().map(NodeId), &stripes);
         slow_nodes.nodes.iter().map(|node| node.0).collect()
     }

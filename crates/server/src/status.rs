@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::future::join_all;
 use moefed_ledger::Ledger;
 use moefed_platform::process::{get_unix_millis, run_sized_compute};
-use moefed_protocol::status::{ClusterStatus, ExpertStatus, NodeStatus};
+use moefed_protocol::status::{ClusterStatus, ExpertStatus, NodeStatus, StripeStatus};
 use moefed_protocol::{ExpertIndex, Group, NodeId};
 
 use crate::idle_sites::describe_empty_round;
@@ -46,21 +46,22 @@ async fn assemble_status(
         .ledger
         .read(|ledger| Vec::from_iter(ledger.iterate_studies().map(|(_, study)| study.get_placement().clone())));
     let experts = Vec::from_iter(layout.iterate_experts().filter(|it| experts.is_none_or(|set| set.contains(it))));
-    run_sized_compute(size_of_val(&placement.stripes[..]), move || {
+    let stripe_count: usize = experts.iter().map(|expert| layout.get_group_range(Group::Expert(*expert)).len()).sum();
+    run_sized_compute(stripe_count * size_of::<StripeStatus>(), move || {
         let list_stripes = |group| {
-            let stripes = &placement.stripes[layout.get_group_range(group)];
-            stripes.iter().map(|stripe| probes.build_stripe_status(stripe)).collect()
+            let stripes = layout.iterate_group_stripes(group);
+            stripes.map(|stripe| probes.build_stripe_status(placement.get_stripe(stripe))).collect()
         };
         status.gate = list_stripes(Group::Gate);
         let build_expert = |index| ExpertStatus { index, stripes: list_stripes(Group::Expert(index)) };
         status.experts = experts.into_iter().map(build_expert).collect();
         let mut nodes = BTreeMap::from_iter(status.nodes.iter_mut().map(|node| (node.id, node)));
-        for stripe in placements.iter().flat_map(|placement| placement.stripes.iter()) {
+        for (stripe, count) in placements.iter().flat_map(|placement| placement.stripes.iterate_counts()) {
             let leader = probes.find_stripe_leader(stripe);
             for holder in stripe.iterate_holders() {
                 let Some(node) = nodes.get_mut(&holder) else { continue };
-                node.stripe_count += 1;
-                node.led_stripe_count += usize::from(leader == Some(holder));
+                node.stripe_count += count;
+                node.led_stripe_count += count * usize::from(leader == Some(holder));
             }
         }
         status

@@ -217,6 +217,11 @@ impl Store {
         self.0.read_blob(key.qualify(self.1)).await.map(|(_, data)| data)
     }
 
+    /// Like [`Self::get`] for each of `keys`. One thread reads them all, which suits small blobs.
+    pub async fn get_batch(&self, keys: Vec<BlobKey>) -> Vec<Option<Bytes>> {
+        self.0.read_blobs(keys.into_iter().map(|key| key.qualify(self.1)).collect()).await
+    }
+
     /// Like [`Self::get`], with the blob's hash.
     pub async fn get_with_hash(&self, key: &BlobKey) -> Option<(Hash, Bytes)> {
         self.0.read_blob(key.qualify(self.1)).await.map(|(location, data)| (location.extent.hash, data))

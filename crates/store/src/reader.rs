@@ -32,6 +32,15 @@ impl SharedState {
         run_blocking(move || state.read_current_copy(key, key.get_class() == BlobClass::Chunk)).await
     }
 
+    pub async fn read_blobs(self: &Arc<Self>, keys: Vec<BlobKey>) -> Vec<Option<Bytes>> {
+        let state = self.clone();
+        let read_blob = move |key: BlobKey| {
+            state.index.lock().get_location(&key)?;
+            state.read_current_copy(key, key.get_class() == BlobClass::Chunk).map(|(_, data)| data)
+        };
+        run_blocking(move || keys.into_iter().map(read_blob).collect()).await
+    }
+
     /// Bypasses the page cache, and also reads a damaged blob.
     pub async fn verify_blob(self: &Arc<Self>, key: BlobKey) -> Option<usize> {
         let state = self.clone();

@@ -70,7 +70,7 @@ impl<'a> Balancer<'a> {
     pub fn suggest_moves(planner: &'a Planner) -> Vec<Option<ReplicaMove>> {
         let mut balancer = Self::new(planner);
         balancer.transfer_surpluses();
-        let is_stable = planner.placement.stripes.iter().all(|stripe| stripe.replica_move.is_none())
+        let is_stable = planner.placement.stripes.iterate_distinct().all(|stripe| stripe.replica_move.is_none())
             && balancer.nodes.iter().all(|node| if node.is_eligible { node.is_up } else { node.surplus == 0 });
         // Each of these costs more moves, or spreads a group less evenly, than those before it.
         let steps = [

@@ -172,7 +172,7 @@ impl Ledger {
                 sets.len() - 1
             })
         };
-        account.set_indexes = self.placement.stripes.iter().map(find_set_index).collect();
+        account.set_indexes = self.placement.stripes.map_stripes(find_set_index).collect();
         account.sets = sets;
         let chunks = std::mem::take(&mut account.chunks).into_iter();
         account.chunks = chunks.map(|(class, tally)| (class, account.create_tally(tally.by_stripe))).collect();

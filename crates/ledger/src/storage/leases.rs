@@ -71,7 +71,7 @@ impl Ledger {
             self.get_history_mut(&manifest.site, manifest.base_version).pending.retain(|pending_id| pending_id != id);
             self.placement.epoch += 1;
             let first_stripe = manifest.iterate_stripes().next().expect("a submission has the gate's chunks");
-            self.placement.get_stripe_mut(first_stripe).epoch = self.placement.epoch;
+            self.placement.update_stripe(first_stripe, |_| {});
         }
         Ok(Outcome::Applied)
     }

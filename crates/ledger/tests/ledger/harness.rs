@@ -244,6 +244,10 @@ impl Harness {
         self.execute(AdminAction::CloseRound { round: self.get_study().get_open_round() })
     }
 
+    pub fn list_placements(&self) -> Vec<moefed_protocol::StripePlacement> {
+        self.get_study().get_placement().stripes.iter().cloned().collect()
+    }
+
     pub fn create_publication(&self, round: Version) -> Operation {
         let placement = self.get_study().get_placement();
         let hashes = vec![Hash::compute(&round.0.to_le_bytes()); placement.stripes.len()].into();

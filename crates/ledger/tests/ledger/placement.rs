@@ -54,7 +54,7 @@ fn set_failed(harness: &mut Harness, nodes: &[u32], is_failed: bool) {
 fn any_four_consecutive_stripes_cover_twelve_nodes_and_leaders_rotate() {
     for zone_count in [0, 3, 4] {
         let harness = create_harness(12, zone_count);
-        let stripes = &harness.ledger.get_placement().stripes;
+        let stripes = &harness.list_placements();
         assert!(stripes.windows(4).all(|window| count_loads(window).len() == 12));
         assert_eq!(count_by_node(stripes[..12].iter().map(|stripe| stripe.replicas[0])).len(), 12);
         assert_eq!(list_replica_sets(&harness.ledger).len(), 4);
@@ -65,7 +65,7 @@ fn any_four_consecutive_stripes_cover_twelve_nodes_and_leaders_rotate() {
 fn clusters_of_1_to_100_nodes_start_balanced_with_few_replica_sets() {
     for node_count in 1..=100 {
         let harness = create_harness(node_count, 0);
-        let stripes = &harness.ledger.get_placement().stripes;
+        let stripes = &harness.list_placements();
         let (loads, leader_counts) =
             (count_loads(stripes), count_by_node(stripes.iter().map(|stripe| stripe.replicas[0])));
         assert_eq!((loads.len(), leader_counts.len()), (node_count as usize, node_count as usize));
@@ -97,7 +97,7 @@ fn added_node_takes_its_share_and_at_most_one_stripe_of_an_expert() {
     harness.execute(AdminAction::AddNode { node: create_node(12, None) }).unwrap();
     assert_eq!(harness.begin_moves(&[12]), 0, "nothing moves to a node that is down");
     let move_count = harness.settle_placement(&[]);
-    let stripes = &harness.ledger.get_placement().stripes;
+    let stripes = &harness.list_placements();
     let loads = count_loads(stripes);
     assert!(compute_spread(&loads) <= 1 && loads.len() == 13);
     assert_eq!(move_count, loads[&12]);
@@ -124,10 +124,10 @@ fn drain_is_refused_without_a_spare_and_undone_by_adding_the_node_again() {
     harness.execute(AdminAction::DrainNode { name: "node-3".into() }).unwrap();
     assert_error(harness.execute(AdminAction::DrainNode { name: "node-0".into() }), ErrorCode::Conflict, "add a node");
     harness.settle_placement(&[]);
-    assert_eq!(count_loads(&harness.ledger.get_placement().stripes).len(), 3);
+    assert_eq!(count_loads(&harness.list_placements()).len(), 3);
     harness.execute(AdminAction::AddNode { node: create_node(3, None) }).unwrap();
     harness.settle_placement(&[]);
-    assert_eq!(count_loads(&harness.ledger.get_placement().stripes)[&3], 768);
+    assert_eq!(count_loads(&harness.list_placements())[&3], 768);
 }
 
 #[test]
@@ -138,10 +138,10 @@ fn failed_voter_is_replaced_in_its_zone_and_gets_stripes_back_when_it_returns() 
     assert_eq!(list_voters(&harness.ledger), [1, 2, 3, 4, 5]);
     assert_eq!(harness.settle_placement(&[0]), 256);
     assert_zones_are_distinct(&harness.ledger);
-    assert!(!count_loads(&harness.ledger.get_placement().stripes).contains_key(&0));
+    assert!(!count_loads(&harness.list_placements()).contains_key(&0));
     set_failed(&mut harness, &[0], false);
     harness.settle_placement(&[]);
-    assert!(compute_spread(&count_loads(&harness.ledger.get_placement().stripes)) <= 1);
+    assert!(compute_spread(&count_loads(&harness.list_placements())) <= 1);
 }
 
 #[test]
@@ -203,7 +203,7 @@ fn lost_zone_is_replaced_from_the_others_and_restored_when_it_returns() {
     let mut harness = create_harness(6, 3);
     set_failed(&mut harness, &[0, 3], true);
     harness.settle_placement(&[0, 3]);
-    assert_eq!(Vec::from_iter(count_loads(&harness.ledger.get_placement().stripes).into_keys()), [1, 2, 4, 5]);
+    assert_eq!(Vec::from_iter(count_loads(&harness.list_placements()).into_keys()), [1, 2, 4, 5]);
     set_failed(&mut harness, &[0, 3], false);
     harness.settle_placement(&[]);
     assert_zones_are_distinct(&harness.ledger);
@@ -256,7 +256,7 @@ fn nodes_hold_stripes_in_proportion_to_their_capacities_in_every_range_of_expert
         let mut harness = create_harness(12, zone_count);
         harness.capacity_percents = UNEVEN_PERCENTS.into();
         let move_count = harness.settle_placement(&[]);
-        let stripes = &harness.ledger.get_placement().stripes;
+        let stripes = &harness.list_placements();
         assert!(compute_max_overload(stripes, &UNEVEN_PERCENTS) < 1.01);
         assert!(stripes.chunks(128).all(|range| compute_max_overload(range, &UNEVEN_PERCENTS) < 1.2));
         assert!(
@@ -277,7 +277,7 @@ fn node_that_holds_every_stripe_does_not_stop_the_balancing_of_the_others() {
     for percents in [[400, 100, 100, 100, 100], [400, 50, 100, 100, 100], [200, 50, 100, 100, 50]] {
         harness.capacity_percents = percents.into();
         harness.settle_placement(&[]);
-        let stripes = &harness.ledger.get_placement().stripes;
+        let stripes = &harness.list_placements();
         let (loads, other_percent) = (count_loads(stripes), percents[1..].iter().sum::<u32>() as usize);
         for node in 1..5 {
             let expected_load = 2 * stripes.len() * percents[node as usize] as usize / other_percent;
@@ -293,7 +293,7 @@ fn loads_are_equal_again_once_the_capacities_are() {
     harness.settle_placement(&[]);
     harness.capacity_percents = vec![70; 12];
     harness.settle_placement(&[]);
-    let stripes = &harness.ledger.get_placement().stripes;
+    let stripes = &harness.list_placements();
     assert!(stripes.chunks(STRIPES_PER_EXPERT as usize).all(|expert| count_loads(expert).len() == 12));
 }
 
@@ -355,7 +355,7 @@ fn waiting_drain_keeps_its_zone_during_restarts_and_blocks_no_other_drain() {
         harness.execute(AdminAction::RemoveNode { name: name.into() }).unwrap();
     }
     // Node 3, the other node in the zone of node 0, has space only for its own stripes.
-    let loads = count_loads(&harness.ledger.get_placement().stripes);
+    let loads = count_loads(&harness.list_placements());
     harness.declare_storage([3], 2 * loads[&3] as u64);
     let expected_counts = BTreeMap::from([(1, loads[&1])]);
     for down_node in [None, Some(0), Some(3)] {
@@ -402,7 +402,7 @@ fn only_a_stripe_with_one_live_replica_gets_a_substitute_and_that_is_in_another_
 fn node_without_disk_space_is_no_substitute() {
     let mut harness = create_harness(6, 3);
     // One version of its own stripes, and the space for the next.
-    let loads = count_loads(&harness.ledger.get_placement().stripes);
+    let loads = count_loads(&harness.list_placements());
     for node in [3, 4] {
         harness.declare_storage([node], 2 * loads[&node] as u64);
     }

@@ -83,7 +83,7 @@ fn unequal_zones_start_balanced_with_at_most_one_set_for_each_node() {
         assert_eq!(summary.loads.len(), node_count);
         assert_zones_are_balanced(&harness);
         assert_eq!(harness.plan_moves(&[]).changes, [], "zone_sizes is {zone_sizes:?}");
-        let stripes = &harness.ledger.get_placement().stripes;
+        let stripes = &harness.list_placements();
         for (range, (node, load)) in stripes.chunks(256).flat_map(|it| summary.loads.iter().map(move |load| (it, load)))
         {
             let count = range.iter().filter(|stripe| stripe.is_held_by(NodeId(*node))).count();

@@ -86,7 +86,8 @@ impl Controller {
         view.slow_nodes = self.context.ledger.read(|ledger| {
             previous_view.slow_nodes.compute_next(late_replicas.into_iter(), &ledger.get_placement().stripes)
         });
-        view.blocking_nodes = previous_view.blocking_nodes.compute_next(blocking_replicas.into_iter(), &[]);
+        view.blocking_nodes =
+            previous_view.blocking_nodes.compute_next(blocking_replicas.into_iter(), &Default::default());
         if view.slow_nodes.nodes != previous_view.slow_nodes.nodes {
             tracing::info!(nodes = ?view.slow_nodes.nodes, "the slow nodes changed");
         }

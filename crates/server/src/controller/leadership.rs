@@ -94,7 +94,7 @@ impl Controller {
         };
         let voters = self.context.ledger.consensus.get_status().voters;
         2 * voters.iter().filter(|voter| links.contains(&NodeId(**voter))).count() > voters.len()
-            && self.context.ledger.read(|ledger| ledger.iterate_all_stripes().all(has_majority))
+            && self.context.ledger.read(|ledger| ledger.iterate_distinct_placements().all(has_majority))
     }
 
     /// Returns whether each stripe has a replica in `leader_links` that can copy a chunk to a majority in
@@ -103,7 +103,7 @@ impl Controller {
         let has_link = |from, to| links_by_node.get(&from).is_none_or(|links| links.contains(&to));
         let can_copy = |from, to| leader_links.contains(&to) && has_link(from, to) && has_link(to, from);
         self.context.ledger.read(|ledger| {
-            ledger.iterate_all_stripes().all(|stripe| {
+            ledger.iterate_distinct_placements().all(|stripe| {
                 let mut replicas = stripe.replicas.iter().filter(|replica| leader_links.contains(replica));
                 replicas.any(|replica| stripe.has_majority(|node| can_copy(*replica, node)))
             })

@@ -77,7 +77,7 @@ impl Controller {
     fn may_receive_requests(&self, node: NodeId) -> bool {
         self.context.ledger.read(|ledger| {
             ledger.iterate_nodes().any(|record| record.spec.id == node && !record.is_failed)
-                || ledger.get_placement().stripes.iter().any(|stripe| stripe.is_held_by(node))
+                || ledger.get_placement().stripes.iterate_distinct().any(|stripe| stripe.is_held_by(node))
         })
     }
 

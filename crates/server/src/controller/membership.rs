@@ -50,7 +50,7 @@ enum StorageRevision {
 fn get_storage_revision(ledger: &Ledger, applied_index: u64, up_node_count: usize) -> Option<StorageRevision> {
     let is_stable = ledger.iterate_nodes().count() == up_node_count
         && ledger.iterate_nodes().all(NodeRecord::is_eligible)
-        && ledger.get_placement().stripes.iter().all(|stripe| stripe.replica_move.is_none());
+        && ledger.get_placement().stripes.iterate_distinct().all(|stripe| stripe.replica_move.is_none());
     ledger.is_storage_limited().then(|| match is_stable {
         true => StorageRevision::History {
             latest_version: ledger.get_latest_version(),

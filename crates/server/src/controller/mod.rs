@@ -86,7 +86,9 @@ impl Controller {
 
     /// In the default study, it covers the stripes of all studies.
     fn has_stripe_majorities(&self, is_available: impl Fn(NodeId) -> bool) -> bool {
-        self.context.ledger.read(|ledger| ledger.iterate_all_stripes().all(|stripe| stripe.has_majority(&is_available)))
+        self.context
+            .ledger
+            .read(|ledger| ledger.iterate_distinct_placements().all(|stripe| stripe.has_majority(&is_available)))
     }
 
     /// Returns the term in which this node leads.

@@ -19,7 +19,7 @@ const BROKEN_LINK_FAILURE_COUNT: u32 = 4;
 impl Controller {
     pub(super) async fn run_link_checks(self: Arc<Self>) {
         let list_incoming_nodes = |ledger: &Ledger| {
-            let stripes = ledger.get_placement().stripes.iter();
+            let stripes = ledger.get_placement().stripes.iterate_distinct();
             BTreeSet::from_iter(stripes.flat_map(|stripe| stripe.iterate_holders().skip(stripe.replicas.len())))
         };
         loop {

@@ -111,7 +111,7 @@ impl LedgerReader {
             let has_substitution = |ledger: &Ledger| {
                 let placement = ledger.get_placement();
                 let is_substituted = |stripe: &StripePlacement| stripe.epoch > epoch && !stripe.substitutes.is_empty();
-                placement.epoch > epoch && placement.stripes.iter().any(is_substituted)
+                placement.epoch > epoch && placement.stripes.iterate_distinct().any(is_substituted)
             };
             let wait_for_substitution = async {
                 while !self.read(has_substitution) {
@@ -200,13 +200,11 @@ impl Catalog for LedgerReader {
 
     fn list_expected_blobs(&self) -> ExpectedBlobs {
         self.read(|ledger| {
-            let layout = get_layout(ledger);
-            let stripe_bytes = layout.iterate_stripes().map(|stripe| layout.get_stripe(stripe).get_f32_bytes() as u64);
             let submissions = ledger.iterate_submissions().map(|(id, record)| (*id, record.round));
             let archived = ledger.iterate_archived_submissions().map(|(id, round)| (id, Some(round)));
             ExpectedBlobs {
                 placement: ledger.get_placement().clone(),
-                stripe_bytes: stripe_bytes.collect(),
+                layout: get_layout(ledger),
                 versions: ledger.iterate_versions().map(|(version, hashes)| (version, hashes.clone())).collect(),
                 submissions: submissions.chain(archived).collect(),
                 manifests: ledger.iterate_submissions().map(|(id, record)| (*id, record.manifest.clone())).collect(),

@@ -20,7 +20,9 @@ import { renderVerdicts } from "./verdicts.js";
 
 const TICK_INTERVAL_MS = 250;
 /** Responses that arrive within this time are rendered together. */
-const RENDER_DELAY_MS = 50;
+const MIN_RENDER_DELAY_MS = 50;
+/** They also wait this many times the duration of the last rendering, so that a large page still answers its user. */
+const RENDER_DELAY_FACTOR = 6;
 const DENIAL_MESSAGES = {
   401: "The cluster does not know this token. Copy the current operator_token from its admin.toml.",
   403: "This token is not an active operator's. Those of sites and auditors cannot open the dashboard.",
@@ -28,6 +30,7 @@ const DENIAL_MESSAGES = {
 
 let state = null;
 let renderTimer = null;
+let renderDelayMs = MIN_RENDER_DELAY_MS;
 let hasOpenedLink = false;
 
 const isSignedIn = () => sessionStorage.getItem(TOKEN_KEY) !== null;
@@ -77,6 +80,7 @@ function renderViews() {
   renderTimer = null;
   if (!isSignedIn()) return;
   if (sources.status.error?.status in DENIAL_MESSAGES) return signOut(DENIAL_MESSAGES[sources.status.error.status]);
+  const startedAtMs = performance.now();
   state = collectState();
   openLinkedRound();
   state.judgements = state.latestEvaluations && judgeMetrics({ ...state, evaluations: state.latestEvaluations });
@@ -103,12 +107,13 @@ function renderViews() {
   if (state.evaluations) renderQuality(state);
   if (shownRound) [renderExperts, renderSites, renderDeltaPlot].forEach((render) => render(state));
   revealSelectedRows();
+  renderDelayMs = Math.max(MIN_RENDER_DELAY_MS, RENDER_DELAY_FACTOR * (performance.now() - startedAtMs));
 }
 
 function pollSources() {
   if (!isSignedIn()) return;
   for (const refresh of refreshSources(readSelection())) {
-    refresh.then((hasLoaded) => hasLoaded && (renderTimer ??= setTimeout(renderViews, RENDER_DELAY_MS)));
+    refresh.then((hasLoaded) => hasLoaded && (renderTimer ??= setTimeout(renderViews, renderDelayMs)));
   }
   if (JSON.stringify(collectState().failures) === JSON.stringify(state?.failures)) renderCountdown(state);
   else renderViews();
@@ -119,6 +124,8 @@ function showPage() {
   findElement("sign-out").hidden = document.querySelector("main").hidden = !isSignedIn();
   pollSources();
   renderViews();
+  // The user waits for the responses that a new selection has requested.
+  renderDelayMs = MIN_RENDER_DELAY_MS;
 }
 
 async function signIn(token) {

@@ -82,7 +82,7 @@ const computeMeanError = (reports) =>
  * A mean `isShifted` if sites that joined or left account for more of its change than its standard error. That part is
  * the change of the mean, less the change among the sites that reported both versions.
  */
-export function listMeans(reports, { versions }, metric) {
+export function listMeans(reports, { versions } = { versions: [] }, metric) {
   // Only the cluster has the histograms from which it pools a metric of scores.
   const clusterMeans = new Map(versions.map(({ version, means }) => [version, getOwnValue(means, metric)]));
   const groups = [...Map.groupBy(reports, (report) => report.version).values()];
