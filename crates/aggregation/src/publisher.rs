@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use futures::future::join_all;
 use moefed_blobs::{BlobId, Replica, Weights, WritePriority, get_record_bytes};
 use moefed_merge::{BaseGroup, ChunkSet, PlanChunks, group_by_base, group_chunks};
 use moefed_platform::Lane;
@@ -18,7 +19,7 @@ use moefed_protocol::plan::RoundPlan;
 use moefed_protocol::{ApiError, Hash, NodeId, StripeIndex, StripePlacement, Version};
 use moefed_rpc::Method;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::time::{Instant, sleep};
 
 use crate::closing_weights::ClosingWeights;
@@ -34,6 +35,11 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 const UNSYNCED_WEIGHTS_BYTES: usize = 64 << 20;
 /// Bounds the temporary sums of stripes beyond the memory budget.
 const MAX_CONCURRENT_MERGES: usize = 16;
+/// One task merges small stripes with records of up to this size, because a task and a read for each would cost more than
+/// the merge (journal/many-stripes.md).
+const BATCH_BYTES: usize = 512 << 10;
+/// Shorter batches keep all cores busy in a round of few stripes.
+const MIN_BATCHES_PER_SLOT: usize = 4;
 /// Reads 6 GB, a node's share of the full-size model, in a ninth of the default round.
 const PRELOAD_BYTES_PER_SECOND: f64 = 60e6;
 
@@ -172,37 +178,67 @@ impl Publisher {
         targets: Vec<(StripeIndex, Arc<ChunkSet>)>,
         priority: WritePriority,
     ) -> Vec<ApiError> {
-        let unsynced_bytes = Arc::new(Semaphore::new(UNSYNCED_WEIGHTS_BYTES));
-        let merge_slots = Arc::new(Semaphore::new((2 * get_core_count()).min(MAX_CONCURRENT_MERGES)));
-        let mut tasks = Vec::new();
-        for (stripe, target) in targets {
-            let size_bytes = get_record_bytes(plan.layout.get_stripe(stripe).get_f32_bytes()) as u32;
-            let memory = unsynced_bytes.clone().acquire_many_owned(size_bytes).await.expect("it is never closed");
+        let slot_count = (2 * get_core_count()).min(MAX_CONCURRENT_MERGES);
+        let [unsynced_bytes, merge_slots] = [UNSYNCED_WEIGHTS_BYTES, slot_count].map(Semaphore::new).map(Arc::new);
+        let get_bytes = |stripe| get_record_bytes(plan.layout.get_stripe(stripe).get_f32_bytes());
+        let max_batch_length = targets.len() / (MIN_BATCHES_PER_SLOT * slot_count);
+        let (mut targets, mut tasks) = (targets.into_iter().peekable(), Vec::new());
+        while targets.peek().is_some() {
+            let (mut batch, mut batch_bytes) = (Vec::new(), 0);
+            while let Some((stripe, target)) = targets.next_if(|(stripe, _)| {
+                batch.is_empty() || (batch.len() < max_batch_length && batch_bytes + get_bytes(*stripe) <= BATCH_BYTES)
+            }) {
+                batch_bytes += get_bytes(stripe);
+                let memory = unsynced_bytes.clone().acquire_many_owned(get_bytes(stripe) as u32).await;
+                batch.push((stripe, target, memory.expect("the semaphore is never closed")));
+            }
             let merge_slot = merge_slots.clone().acquire_owned().await;
             let (publisher, plan) = (self.clone(), plan.clone());
             tasks.push(spawn(async move {
-                let sum = publisher.sums.get_or_create(&plan.layout, stripe, plan.round);
-                // A sum has advanced already if this stripe's weights were disputed or lost.
-                let sum = sum.filter(|sum| sum.lock().round == plan.round);
-                let sum = sum.unwrap_or_else(|| RunningSum::create_temporary(&plan, stripe));
-                let surplus = publisher.reconciler.split_surplus(&plan, stripe, &sum, &target).await;
-                let (hash, weights, base) = publisher.merge_stripe(&plan, stripe, sum.clone(), target).await?;
+                let hashes = &plan.versions[&plan.get_previous_version()];
+                let bases = batch.iter().map(|(stripe, ..)| BlobId::for_weights(*stripe, hashes[stripe.to_usize()]));
+                let bases = publisher.replica.prefetch_weights(bases.collect()).await;
+                let merge_slot = Arc::new(Mutex::new((merge_slot, bases)));
+                let computations = join_all(batch.into_iter().map(|(stripe, target, memory)| {
+                    publisher.compute_stripe(&plan, stripe, target, priority, memory, merge_slot.clone())
+                }));
                 drop(merge_slot);
-                publisher.update_closing_weights(|weights| weights.record_hash(stripe, hash));
-                let blob = BlobId::for_weights(stripe, hash);
-                let weights = publisher.replica.put_weights(blob, weights, priority).await?;
-                sum.lock().advance_round(&mut surplus.lock());
-                drop(surplus);
-                let buffers = Some(MergeBuffers { _weights: [weights, base], _permit: memory });
-                let _ = publisher.new_weights.send(NewWeights { blob, buffers });
-                publisher.results.send_if_modified(|results| {
-                    results.hashes.insert(stripe, hash);
-                    false
-                });
-                Ok::<_, ApiError>(())
+                Vec::from_iter(computations.await.into_iter().filter_map(Result::err))
             }));
         }
-        futures::future::join_all(tasks).await.into_iter().filter_map(|result| result.ok()?.err()).collect()
+        join_all(tasks).await.into_iter().flatten().flatten().collect()
+    }
+
+    /// The stripes of a batch take turns in `merge_slot`, which is freed once all have been merged.
+    async fn compute_stripe(
+        &self,
+        plan: &RoundPlan,
+        stripe: StripeIndex,
+        target: Arc<ChunkSet>,
+        priority: WritePriority,
+        memory: OwnedSemaphorePermit,
+        merge_slot: Arc<Mutex<impl Send>>,
+    ) -> Result<(), ApiError> {
+        let merge_slot = merge_slot.lock_owned().await;
+        let sum = self.sums.get_or_create(&plan.layout, stripe, plan.round);
+        // A sum has advanced already if this stripe's weights were disputed or lost.
+        let sum = sum.filter(|sum| sum.lock().round == plan.round);
+        let sum = sum.unwrap_or_else(|| RunningSum::create_temporary(plan, stripe));
+        let surplus = self.reconciler.split_surplus(plan, stripe, &sum, &target).await;
+        let (hash, weights, base) = self.merge_stripe(plan, stripe, sum.clone(), target).await?;
+        drop(merge_slot);
+        self.update_closing_weights(|weights| weights.record_hash(stripe, hash));
+        let blob = BlobId::for_weights(stripe, hash);
+        let weights = self.replica.put_weights(blob, weights, priority).await?;
+        sum.lock().advance_round(&mut surplus.lock());
+        drop(surplus);
+        let buffers = Some(MergeBuffers { _weights: [weights, base], _permit: memory });
+        let _ = self.new_weights.send(NewWeights { blob, buffers });
+        self.results.send_if_modified(|results| {
+            results.hashes.insert(stripe, hash);
+            false
+        });
+        Ok(())
     }
 
     /// Reads the results of the latest round into the page cache, which their writes have bypassed. The next close then

@@ -203,8 +203,8 @@ impl Replica {
     }
 
     /// Reads those of the weights `blobs` that are stored and not cached. They stay cached while the result exists.
-    pub async fn prefetch_weights(&self, blobs: impl Iterator<Item = BlobId>) -> Vec<Bytes> {
-        let keys = Vec::from_iter(blobs.map(|blob| blob.get_key()).filter(|key| !self.cache.contains_key(key)));
+    pub async fn prefetch_weights(&self, blobs: Vec<BlobId>) -> Vec<Bytes> {
+        let keys = Vec::from_iter(blobs.iter().map(BlobId::get_key).filter(|key| !self.cache.contains_key(key)));
         // A single read gains nothing here.
         if keys.len() < 2 {
             return Vec::new();
