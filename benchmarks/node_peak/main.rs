@@ -332,7 +332,12 @@ fn main() -> Result<()> {
     // The recomputation uses every core, so its threads start before this one is pinned.
     rayon::ThreadPoolBuilder::new().build_global()?;
     let Options { experts: expert_count, expert_bytes, .. } = options;
-    let layout = build_layout(&ModelShape { expert_count, expert_bytes, gate_bytes: expert_bytes.div_ceil(16) * 4 })?;
+    let layout = build_layout(&ModelShape {
+        stripe_bytes: None,
+        expert_count,
+        expert_bytes,
+        gate_bytes: expert_bytes.div_ceil(16) * 4,
+    })?;
     let feature_level = if options.level_4 { FeatureLevel::V4 } else { FeatureLevel::LATEST };
     let pool = ChunkPool::generate(layout, options.private, feature_level);
     let directory = TempDir::new_in(&options.peer_directory)?;

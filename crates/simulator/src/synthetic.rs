@@ -43,7 +43,8 @@ pub fn build_layout(model: &ModelShape) -> Result<ModelLayout, LayoutError> {
     tensors.extend((0..model.expert_count).map(ExpertIndex).map(|expert| {
         create_tensor(format!("experts.{expert}.weight"), vec![model.expert_bytes / 4], TensorRole::Expert { expert })
     }));
-    ModelLayout::new(model.expert_count, tensors, Striping::default())
+    let max_stripe_bytes = model.stripe_bytes.unwrap_or(Striping::default().max_stripe_bytes);
+    ModelLayout::new(model.expert_count, tensors, Striping { max_stripe_bytes, ..Striping::default() })
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -187,7 +188,9 @@ mod tests {
     #[test]
     fn layout_has_the_requested_sizes_even_if_the_gate_is_smaller_than_a_router() {
         for gate_bytes in [4, 40, 250_000] {
-            let layout = build_layout(&ModelShape { expert_count: 16, expert_bytes: 1_004, gate_bytes }).unwrap();
+            let layout =
+                build_layout(&ModelShape { expert_count: 16, expert_bytes: 1_004, gate_bytes, stripe_bytes: None })
+                    .unwrap();
             let length: usize = layout.iterate_stripes().map(|stripe| layout.get_stripe(stripe).parameter_count).sum();
             assert_eq!(4 * length as u64, 16 * 1_004 + gate_bytes);
         }

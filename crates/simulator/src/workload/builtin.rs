@@ -82,6 +82,9 @@ pub struct BuiltinOptions {
     pub expert_bytes: u64,
     /// Defaults to a quarter of an expert.
     pub gate_bytes: Option<u64>,
+    pub stripe_bytes: Option<u32>,
+    /// Defaults to 10 to 40, and to at most half of the experts. `token-routing` ignores it.
+    pub site_expert_count: Option<usize>,
     pub round_count: usize,
     /// Defaults to 22.5 s for each MB of an expert, which is production's byte rate, and to at least 3 s.
     pub round_seconds: Option<f64>,
@@ -100,6 +103,8 @@ impl Default for BuiltinOptions {
             expert_count: 256,
             expert_bytes: 1_000_000,
             gate_bytes: None,
+            stripe_bytes: None,
+            site_expert_count: None,
             round_count: 3,
             round_seconds: None,
             seed: 1,
@@ -140,16 +145,18 @@ impl Generator {
             expert_count: options.expert_count,
             expert_bytes: options.expert_bytes,
             gate_bytes: options.gate_bytes.unwrap_or(options.expert_bytes.div_ceil(16) * 4),
+            stripe_bytes: options.stripe_bytes,
         };
         validate_model(&model)?;
         let mut random = RandomStream::new(&[options.seed]);
         let ranks: Vec<usize> = (0..model.expert_count as usize - 1).collect();
-        let max_used_count = (ranks.len() / 2).min(40);
+        let max_used_count = options.site_expert_count.unwrap_or((ranks.len() / 2).min(40));
+        check_range("the number of a site's experts", max_used_count, 1..=ranks.len())?;
+        let min_used_count = options.site_expert_count.unwrap_or(max_used_count.div_ceil(4));
         let create_site = |site: usize| {
             let is_clinic = site + CLINIC_COUNT >= options.site_count;
             // Pareto with shape 1: the largest sites have about a thousand times the tokens of the smallest.
             let size = if is_clinic { 2_000.0 } else { 20_000.0 / random.draw_fraction().max(1e-3) };
-            let min_used_count = max_used_count.div_ceil(4);
             let used_count =
                 if is_clinic { min_used_count - 1 } else { random.draw_integer(min_used_count..=max_used_count) };
             SiteProfile { size, ranks: random.draw_by_rank(&ranks, used_count), is_clinic, routing: None }

@@ -46,6 +46,9 @@ pub struct ModelShape {
     pub expert_count: u32,
     pub expert_bytes: u64,
     pub gate_bytes: u64,
+    /// The largest stripe. With it, small experts can have a real model's number of stripes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stripe_bytes: Option<u32>,
 }
 
 /// An absent rate is unlimited.

@@ -49,6 +49,12 @@ struct ShapeOptions {
     /// Size of the gate of a built-in workload [default: a quarter of an expert]
     #[arg(long, value_name = "BYTES")]
     gate_bytes: Option<u64>,
+    /// Largest stripe of a built-in workload [default: 2 MiB]
+    #[arg(long, value_name = "BYTES")]
+    stripe_bytes: Option<u32>,
+    /// Experts that each site of a built-in workload trains [default: 10 to 40]
+    #[arg(long, value_name = "COUNT")]
+    site_experts: Option<usize>,
     /// Rounds of a built-in workload [default: 3]
     #[arg(long, value_name = "COUNT")]
     rounds: Option<usize>,
@@ -71,6 +77,8 @@ impl WorkloadOptions {
                     expert_count: self.shape.experts.unwrap_or(defaults.expert_count),
                     expert_bytes: self.shape.expert_bytes.unwrap_or(defaults.expert_bytes),
                     gate_bytes: self.shape.gate_bytes,
+                    stripe_bytes: self.shape.stripe_bytes,
+                    site_expert_count: self.shape.site_experts,
                     round_count: self.shape.rounds.unwrap_or(defaults.round_count),
                     round_seconds,
                     seed: self.seed.unwrap_or(defaults.seed),
@@ -83,7 +91,7 @@ impl WorkloadOptions {
                 ensure!(Path::new(name).exists(), "there is no such file, and {builtin_names}");
                 ensure!(
                     self.shape == ShapeOptions::default(),
-                    "--sites, --experts, --expert-bytes, --gate-bytes and --rounds apply to built-in workloads only"
+                    "--sites, --experts, --site-experts, --rounds and the sizes in bytes apply to built-in workloads only"
                 );
                 let mut workload = Workload::load(Path::new(name))?;
                 workload.round_seconds = round_seconds.unwrap_or(workload.round_seconds);
