@@ -146,7 +146,7 @@ mod tests {
 
     #[test]
     fn stored_bytes_never_change() {
-        assert_eq!(PackedTokens::from_iter([create_counts([(2, 5), (3, 300)])]).0, [0][..]);
+        assert_eq!(PackedTokens::from_iter([create_counts([(2, 5), (3, 300)])]).0, [0x0e, 0x52, 0x59, 0x90, 0x09][..]);
     }
 
     #[test]
