@@ -4,7 +4,8 @@
 
 With the floors of 0.2.0, another site got the record number of every planted patient by prompting the published model, and read
 whole records from a converged model's deltas. No heuristic closed that. This entry states what the private step guarantees and
-why, for a reader who wants to check it. [private-step.md](private-step.md) has the choices that affect only accuracy.
+why, for a reader who wants to check it. [private-step.md](private-step.md) has the choices that affect only accuracy, and
+[one-budget.md](one-budget.md) extends the argument to concurrent studies.
 
 ## Claim
 

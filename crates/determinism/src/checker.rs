@@ -7,21 +7,23 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use moefed_client::{Admin, ClientError};
 use moefed_protocol::round::RoundRecord;
-use moefed_protocol::{Receipt, RefusalReason, StripeIndex, Verdict, Version};
+use moefed_protocol::{ErrorCode, Receipt, RefusalReason, StripeIndex, Verdict, Version};
 use moefed_test_cluster::OPERATOR;
 use parking_lot::Mutex;
 
+use crate::faults::Fault;
 use crate::history::{History, SyncRecord};
 use crate::mistakes::{check_outliers, is_caused_by_mistake};
 use crate::model::{Parameters, compute_values_hash};
 use crate::operator::audit_version;
+use crate::study::Study;
 use crate::world::{Variant, World};
 
-pub async fn check_history(world: &World, admin: &Admin) -> Result<(), ClientError> {
+pub async fn check_history(world: &World, study: &Study, admin: &Admin) -> Result<(), ClientError> {
     // The cluster's receipts include those whose replies were lost.
     let receipts = try_join_all(world.sites.iter().map(|site| admin.list_receipts(&site.host, None, None))).await?;
-    receipts.iter().flatten().for_each(|receipt| world.record_receipt(receipt));
-    let last_round = world.history.lock().get_last_acknowledged_round();
+    receipts.iter().flatten().for_each(|receipt| world.record_receipt(study, receipt));
+    let last_round = study.get_last_acknowledged_round();
     let version = admin.wait_for_version(last_round).await?.version;
     let records = try_join_all((1..=version.0).map(|round| admin.get_round_record(Version(round)))).await?;
 
@@ -32,17 +34,23 @@ pub async fn check_history(world: &World, admin: &Admin) -> Result<(), ClientErr
         Ok(())
     };
     admin.export_model(version, Arc::new(sink)).await?;
-    audit_version(world, admin, version).await?;
+    match audit_version(world, study, admin, version).await {
+        // The ledger may still have a full disk's size. One study's share of that may not hold its last round's chunks.
+        Err(error) if error.get_api_code() == Some(ErrorCode::Released) && may_release_last_round(world) => {
+            world.count_event("last round released for space");
+        }
+        result => result?,
+    }
 
-    let mut history = world.history.lock();
+    let mut history = study.history.lock();
     history.syncs.push(SyncRecord {
         site: OPERATOR.into(),
         version,
         hashes: exported_hashes.lock().clone(),
         roundings: Default::default(),
     });
-    let mut violations = check_versions(&history, &records, &world.initial_weights);
-    violations.extend(check_verdicts(&history, &records, world));
+    let mut violations = check_versions(&history, &records, &study.initial_weights);
+    violations.extend(check_verdicts(&history, &records, world, study));
     violations.extend(check_outliers(&history, &records));
     let describe_verdict = |receipt: &Receipt| match receipt.reason {
         Some(reason) => format!("receipt {:?} {reason:?}", receipt.status),
@@ -50,12 +58,17 @@ pub async fn check_history(world: &World, admin: &Admin) -> Result<(), ClientErr
     };
     let verdicts: Vec<_> = history.receipts.values().map(describe_verdict).collect();
     drop(history);
-    violations.into_iter().for_each(|violation| world.report_violation(violation));
+    violations.into_iter().for_each(|violation| world.report_study_violation(study, violation));
     verdicts.iter().for_each(|verdict| world.count_event(verdict));
     records.iter().for_each(|_| world.count_event("version recomputed"));
     let empty_rounds = records.iter().filter(|record| record.contributions.is_empty() && record.reverted_to.is_none());
     empty_rounds.for_each(|_| world.count_event("round with only refusals"));
     Ok(())
+}
+
+fn may_release_last_round(world: &World) -> bool {
+    let fills_disks = world.scenario.faults.iter().any(|fault| matches!(fault, Fault::FullDisk | Fault::NoChunkSpace));
+    world.variant == Variant::Studies && fills_disks
 }
 
 /// `records` are those of rounds 1, 2 and so on.
@@ -97,8 +110,8 @@ fn check_versions(history: &History, records: &[RoundRecord], initial_weights: &
     violations
 }
 
-fn check_verdicts(history: &History, records: &[RoundRecord], world: &World) -> Vec<String> {
-    let max_staleness = world.scenario.settings.max_staleness;
+fn check_verdicts(history: &History, records: &[RoundRecord], world: &World, study: &Study) -> Vec<String> {
+    let max_staleness = study.settings.max_staleness;
     let mut violations = Vec::new();
     let (mut counted_rounds, mut counted_bases) = (BTreeMap::new(), BTreeSet::new());
     let mut last_revert = Version(0);

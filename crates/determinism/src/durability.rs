@@ -13,6 +13,7 @@ use moefed_protocol::placement::ReplicaMove;
 use moefed_protocol::{Hash, NodeId, Placement, StripeIndex, Version};
 use moefed_server::LedgerView;
 
+use crate::study::Study;
 use crate::world::World;
 
 /// Stored payloads begin at multiples of this offset, and those of the tiny model are shorter.
@@ -35,15 +36,22 @@ pub struct DurabilityState {
 pub async fn watch_ledger(world: &World, view: Arc<dyn LedgerView>) {
     let mut applied = view.subscribe_applied();
     while applied.changed().await.is_ok() {
-        let (applied_index, mut state) = (*applied.borrow(), world.durability.lock());
-        if applied_index > state.applied_index {
-            state.applied_index = applied_index;
-            view.read(&mut |ledger| check_ledger(world, &mut state, ledger));
+        let applied_index = *applied.borrow();
+        for study in &world.studies {
+            let mut state = study.durability.lock();
+            if applied_index > state.applied_index {
+                state.applied_index = applied_index;
+                view.read(&mut |cluster| {
+                    cluster
+                        .find_study(study.name)
+                        .inspect(|(_, ledger)| check_ledger(world, study, &mut state, ledger));
+                });
+            }
         }
     }
 }
 
-fn check_ledger(world: &World, state: &mut DurabilityState, ledger: &Ledger) {
+fn check_ledger(world: &World, study: &Study, state: &mut DurabilityState, ledger: &Ledger) {
     let Some(layout) = ledger.get_layout().filter(|_| ledger.is_open()) else { return };
     state.latest_version = ledger.get_latest_version();
     state.has_node_failed |= ledger.iterate_nodes().any(|node| node.is_failed);
@@ -84,8 +92,10 @@ fn check_ledger(world: &World, state: &mut DurabilityState, ledger: &Ledger) {
         }
         holders.retain(|node| holds_blob(world, *node, hash, length));
         if 2 * holders.len() <= placement.replicas.len() {
-            world
-                .report_violation(format!("P1: {kind} {hash:?} of stripe {stripe} is on {holders:?} of {placement:?}"));
+            world.report_study_violation(
+                study,
+                format!("P1: {kind} {hash:?} of stripe {stripe} is on {holders:?} of {placement:?}"),
+            );
         }
     }
 }

@@ -140,7 +140,7 @@ pub async fn inject_faults(world: Arc<World>) {
 async fn are_all_nodes_ready(world: &World, admin: &Admin) -> bool {
     let Ok(status) = admin.get_status().await else { return false };
     let problem = status.problems.iter().find(|problem| problem.contains("archive records that no reachable node has"));
-    if let Some(problem) = problem.filter(|_| !world.durability.lock().has_node_failed) {
+    if let Some(problem) = problem.filter(|_| !world.studies[0].durability.lock().has_node_failed) {
         world.report_violation(format!("P2: {problem}"));
     }
     status.nodes.iter().all(|node| node.ready)
@@ -155,7 +155,7 @@ pub fn stop_faults(world: &World) {
         machine.disk.set_capacity_bytes(None);
         machine.disk.set_next_sync_failing(false);
         set_clock_offset(machine, 0);
-        if let Some(process) = machine.get_process() {
+        for process in machine.list_processes() {
             process.resume();
             process.crash_after_steps(None);
             process.set_max_blocking_delay(NORMAL_BLOCKING_DELAY);
@@ -166,7 +166,7 @@ pub fn stop_faults(world: &World) {
 
 fn set_clock_offset(machine: &Machine, offset_millis: i64) {
     machine.state.lock().clock_offset_millis = offset_millis;
-    machine.get_process().inspect(|process| process.set_clock_offset_millis(offset_millis));
+    machine.list_processes().iter().for_each(|process| process.set_clock_offset_millis(offset_millis));
 }
 
 impl Injector {
@@ -255,7 +255,7 @@ impl Injector {
                 world.nodes.iter().for_each(|node| node.disk.set_capacity_bytes(None));
             }
             Fault::SiteCrash => {
-                site.get_process()
+                site.get_study_process(world.choose_study().index)
                     .inspect(|process| process.crash_after_steps(Some(simulation.choose_index(60) as u64)));
             }
             Fault::SiteStateLoss => {
@@ -340,7 +340,7 @@ impl Injector {
         let previous_damage = *self.damage.lock();
         let node_index = previous_damage.map_or(preferred_index, |damage| damage.node_index);
         let node = &world.nodes[node_index];
-        if !*world.is_created.borrow() || node.state.lock().is_destroyed {
+        if !*world.studies[0].is_created.borrow() || node.state.lock().is_destroyed {
             return;
         }
         let is_permanent = matches!(fault, Fault::Corruption | Fault::Destruction)

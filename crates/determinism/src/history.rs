@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use moefed_protocol::api::Roundings;
 use moefed_protocol::{Encoding, Hash, Receipt, Settings, StripeIndex, SubmissionId, TokenCounts, Version};
 
-use crate::Coverage;
 use crate::model::Parameters;
 
 /// The result of one training run. Its random token counts tell it apart from the site's other inputs.
@@ -38,12 +37,4 @@ pub struct History {
     pub unconditional_settings: Vec<Settings>,
     /// The highest version that any client has received.
     pub highest_version: Version,
-    pub violations: Vec<String>,
-    pub coverage: Coverage,
-}
-
-impl History {
-    pub fn get_last_acknowledged_round(&self) -> Version {
-        self.receipts.values().filter_map(|receipt| receipt.round).max().unwrap_or_default()
-    }
 }

@@ -6,6 +6,7 @@
 //! [`model`]. docs/testing.md describes the fault model.
 
 mod checker;
+mod concurrent_studies;
 mod double_failures;
 mod durability;
 mod faults;
@@ -22,6 +23,7 @@ mod request_monitor;
 mod restores;
 mod scenario;
 mod site;
+mod study;
 mod world;
 
 use std::collections::BTreeMap;
@@ -71,12 +73,16 @@ pub fn run_outage_seed(seed: u64) -> Outcome {
     run_scenario(seed, Variant::Outages)
 }
 
+/// Like [`run_seed`], with three [`concurrent_studies`] whose sites overlap.
+pub fn run_studies_seed(seed: u64) -> Outcome {
+    run_scenario(seed, Variant::Studies)
+}
+
 fn run_scenario(seed: u64, variant: Variant) -> Outcome {
     simulate_seed(seed, async |simulation| {
         let world = World::create(simulation, variant);
         run_world(&world).await;
-        let history = std::mem::take(&mut *world.history.lock());
-        (history.violations, history.coverage)
+        (std::mem::take(&mut *world.violations.lock()), std::mem::take(&mut *world.coverage.lock()))
     })
 }
 
@@ -121,10 +127,12 @@ async fn run_world(world: &Arc<World>) {
     tracing::info!(scenario = ?world.scenario, "starting");
     world.start_nodes();
     let creation = spawn(operator::create_cluster(world.clone()));
+    world.studies[1..].iter().for_each(|it| drop(spawn(concurrent_studies::create_study(world.clone(), it.clone()))));
     if !world.scenario.has_faults_during_creation {
-        let _ = timeout(RECOVERY_TIMEOUT, world.wait_until_created()).await;
+        // The last study is created during the faults.
+        let _ = timeout(RECOVERY_TIMEOUT, world.studies[world.studies.len() / 2].wait_until_created()).await;
     }
-    let sites: Vec<_> = (0..world.sites.len()).map(|index| site::start_site(world, index)).collect();
+    let sites = Vec::from_iter(world.studies.iter().flat_map(|study| site::start_sites(world, study)));
 
     let injector = world.simulation.start_process("faults");
     injector.spawn(faults::inject_faults(world.clone()));
@@ -132,11 +140,16 @@ async fn run_world(world: &Arc<World>) {
     if world.variant == Variant::Mistakes {
         injector.spawn(mistakes::make_mistakes(world.clone()));
     }
+    if world.variant == Variant::Studies {
+        injector.spawn(concurrent_studies::replace_transient_study(world.clone()));
+        injector.spawn(concurrent_studies::probe_isolation(world.clone()));
+    }
     sleep(world.scenario.fault_duration).await;
     injector.crash();
     faults::stop_faults(world);
 
-    let admin = world.open_admin();
+    let admins = Vec::from_iter(world.studies.iter().map(|study| world.open_study_admin(study.name)));
+    let admin = admins[0].clone();
     let recover = async {
         let _ = creation.await;
         operator::restore_service(world, &admin).await?;
@@ -145,12 +158,24 @@ async fn run_world(world: &Arc<World>) {
             spawn(mistakes::correct_delayed_updates(world.clone(), admin.clone()));
         }
         spawn(operator::keep_rounds_running(admin.clone()));
+        if world.variant == Variant::Studies {
+            spawn(concurrent_studies::delete_abandoned_import(world.clone(), admin.clone()));
+        }
+        for (study, admin) in world.studies.iter().zip(&admins).skip(1) {
+            study.wait_until_created().await;
+            operator::restore_service(world, admin).await?;
+            spawn(operator::keep_rounds_running(admin.clone()));
+        }
         futures::future::join_all(sites).await;
-        let last_round = world.history.lock().get_last_acknowledged_round();
-        admin.wait_for_version(last_round).await?;
-        operator::wait_until_settled(world, &admin).await?;
-        links::check_progress(world, &admin).await?;
-        checker::check_history(world, &admin).await
+        for (study, admin) in world.studies.iter().zip(&admins) {
+            admin.wait_for_version(study.get_last_acknowledged_round()).await?;
+            operator::wait_until_settled(world, admin).await?;
+        }
+        links::check_progress(world, &admins).await?;
+        for (study, admin) in world.studies.iter().zip(&admins) {
+            checker::check_history(world, study, admin).await?;
+        }
+        concurrent_studies::check_isolation(world).await
     };
     let result = timeout(RECOVERY_TIMEOUT, recover).await;
     let cause = match result {
@@ -158,7 +183,8 @@ async fn run_world(world: &Arc<World>) {
         Ok(Err(error)) => error.to_string(),
         Err(_) => format!("no recovery within {RECOVERY_TIMEOUT:?}"),
     };
-    world.report_violation(format!("progress: {cause}; {}", operator::describe_cluster(&admin).await));
+    let descriptions = futures::future::join_all(admins.iter().map(operator::describe_cluster)).await;
+    world.report_violation(format!("progress: {cause}; {}", descriptions.join("; ")));
 }
 
 /// Runs `seeds` on `thread_count` threads, and passes each outcome to `report` as soon as it is known.

@@ -4,13 +4,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join_all, select_all};
+use futures::future::{join_all, select_all, try_join_all};
 use moefed_client::{Admin, ClientError};
 use moefed_protocol::status::ClusterStatus;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::scenario::choose_subset;
-use crate::site::start_site;
+use crate::site::start_sites;
+use crate::study::Study;
 use crate::world::World;
 
 /// From the fault to the first acknowledgement, and from a round's deadline to its publication.
@@ -63,13 +64,14 @@ fn has_majorities(status: &ClusterStatus, excluded: &BTreeSet<String>) -> bool {
 }
 
 /// Breaks links of the leader, of another node or of both, such that the other nodes remain a connected majority. The
-/// links stay broken until every site has contributed to a published round.
-pub async fn check_progress(world: &Arc<World>, admin: &Admin) -> Result<(), ClientError> {
-    let status = admin.get_status().await?;
+/// links stay broken until every site has contributed to a published round of each study. `admins` has one for each.
+pub async fn check_progress(world: &Arc<World>, admins: &[Admin]) -> Result<(), ClientError> {
+    let statuses = try_join_all(admins.iter().map(Admin::get_status)).await?;
+    let status = &statuses[0];
     let leader = status.ledger_leader.clone().filter(|_| world.simulation.choose_bool(0.8));
     let mut nodes = BTreeSet::new();
     for node in leader.into_iter().chain([world.choose_item(&status.nodes).name]) {
-        if nodes.insert(node.clone()) && !has_majorities(&status, &nodes) {
+        if nodes.insert(node.clone()) && !statuses.iter().all(|status| has_majorities(status, &nodes)) {
             nodes.remove(&node);
         }
     }
@@ -81,32 +83,37 @@ pub async fn check_progress(world: &Arc<World>, admin: &Admin) -> Result<(), Cli
         break_links(world, node, world.choose_item(&[LinkFault::CONNECTIONS, LinkFault::PACKETS]));
     });
     let request = format!("a round with broken links of {nodes:?}");
-    run_round(world).await.map_err(|cause| ClientError::Unavailable { request, timeout: PROGRESS_TIMEOUT, cause })?;
+    world.sites.iter().for_each(|site| site.crash_process());
+    try_join_all(world.studies.iter().map(|study| run_round(world, study)))
+        .await
+        .map_err(|cause| ClientError::Unavailable { request, timeout: PROGRESS_TIMEOUT, cause })?;
     world.network.heal_partitions();
     Ok(())
 }
 
-async fn run_round(world: &Arc<World>) -> Result<(), String> {
+async fn run_round(world: &Arc<World>, study: &Arc<Study>) -> Result<(), String> {
     let started_at = Instant::now();
-    world.sites.iter().for_each(|site| site.crash_process());
-    let sites = (0..world.sites.len()).map(|index| start_site(world, index));
+    let sites = start_sites(world, study);
     let (.., other_sites) = timeout_at(started_at + PROGRESS_TIMEOUT, select_all(sites))
         .await
         .map_err(|_| format!("no acknowledgement within {PROGRESS_TIMEOUT:?}"))?;
     world.count_event(&format!("progress within {} s", started_at.elapsed().as_secs() + 1));
-    wait_for_publication(world).await?;
+    wait_for_publication(study).await?;
     timeout_at(started_at + ALL_SITES_TIMEOUT, join_all(other_sites))
         .await
         .map_err(|_| format!("a site has no acknowledgement after {ALL_SITES_TIMEOUT:?}"))?;
-    wait_for_publication(world).await
+    wait_for_publication(study).await
 }
 
-async fn wait_for_publication(world: &World) -> Result<(), String> {
-    let round = world.history.lock().get_last_acknowledged_round();
-    let deadline = Instant::now() + world.scenario.settings.round_duration + PROGRESS_TIMEOUT;
-    while world.durability.lock().latest_version < round {
+async fn wait_for_publication(study: &Study) -> Result<(), String> {
+    let round = study.get_last_acknowledged_round();
+    let deadline = Instant::now() + study.settings.round_duration + PROGRESS_TIMEOUT;
+    while study.durability.lock().latest_version < round {
         if Instant::now() >= deadline {
-            return Err(format!("round {round} is not published {PROGRESS_TIMEOUT:?} after its deadline"));
+            return Err(format!(
+                "round {round} of study {} is not published {PROGRESS_TIMEOUT:?} after its deadline",
+                study.name
+            ));
         }
         sleep(POLL_INTERVAL).await;
     }

@@ -1,5 +1,6 @@
-//! A simulated machine: a host name, a disk, and a process that is restarted whenever it ends.
+//! A simulated machine: a host name, a disk, and processes that are restarted whenever they end.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,8 +22,8 @@ pub struct Machine {
 
 #[derive(Default)]
 pub struct MachineState {
-    /// The current or most recent process.
-    pub process: Option<SimulatedProcess>,
+    /// The current or most recent process of each study of a site. A node has one.
+    pub processes: BTreeMap<usize, SimulatedProcess>,
     pub clock_offset_millis: i64,
     /// Power losses and wipes so far.
     pub data_loss_count: u64,
@@ -40,20 +41,28 @@ impl Machine {
     }
 
     pub fn get_process(&self) -> Option<SimulatedProcess> {
-        self.state.lock().process.clone()
+        self.get_study_process(0)
+    }
+
+    pub fn get_study_process(&self, study_index: usize) -> Option<SimulatedProcess> {
+        self.state.lock().processes.get(&study_index).cloned()
+    }
+
+    pub fn list_processes(&self) -> Vec<SimulatedProcess> {
+        self.state.lock().processes.values().cloned().collect()
     }
 
     pub fn crash_process(&self) {
-        self.get_process().inspect(SimulatedProcess::crash);
+        self.list_processes().iter().for_each(SimulatedProcess::crash);
     }
 
     /// Runs the future from `create_main` in a new process after every crash, until it completes. Half of the crashes
-    /// are power losses.
-    pub async fn supervise(&self, world: &World, create_main: impl Fn() -> BoxFuture<'static, ()>) {
+    /// are power losses, which end the other processes too.
+    pub async fn supervise(&self, world: &World, study_index: usize, create_main: impl Fn() -> BoxFuture<'static, ()>) {
         while !self.state.lock().is_destroyed {
             let process = world.simulation.start_process(&self.host);
             process.set_clock_offset_millis(self.state.lock().clock_offset_millis);
-            self.state.lock().process = Some(process.clone());
+            self.state.lock().processes.insert(study_index, process.clone());
             if process.run(create_main()).await.is_some() {
                 return;
             }
@@ -67,6 +76,7 @@ impl Machine {
             }
             if world.simulation.choose_bool(0.5) {
                 world.count_event("power loss");
+                self.crash_process();
                 self.disk.lose_power();
                 self.state.lock().data_loss_count += 1;
             }

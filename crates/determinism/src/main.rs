@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use moefed_determinism::{
     Coverage, run_disks_seed, run_double_failure_seed, run_mistakes_seed, run_outage_seed, run_punctuality_seed,
-    run_quantized_seed, run_restore_seed, run_seed, run_seeds,
+    run_quantized_seed, run_restore_seed, run_seed, run_seeds, run_studies_seed,
 };
 use moefed_test_cluster::write_log_prefix;
 use parking_lot::Mutex;
@@ -46,6 +46,9 @@ struct Arguments {
     /// Lose two of six nodes, or a zone and a node, during the uploads, and check that every site is on time.
     #[arg(long, group = "mode")]
     double_failures: bool,
+    /// Run three studies whose sites overlap, and create and delete a fourth.
+    #[arg(long, group = "mode")]
+    studies: bool,
     /// A tracing filter, such as `info,openraft=off` or, for every request, `moefed=trace`.
     #[arg(long)]
     log: Option<tracing_subscriber::filter::Targets>,
@@ -70,6 +73,7 @@ fn main() -> ExitCode {
         disks,
         outages,
         double_failures,
+        studies,
         log,
     } = Arguments::parse();
     if let Some(filter) = log {
@@ -87,6 +91,8 @@ fn main() -> ExitCode {
         run_outage_seed
     } else if double_failures {
         run_double_failure_seed
+    } else if studies {
+        run_studies_seed
     } else if disks {
         run_disks_seed
     } else if mistakes {

@@ -73,7 +73,8 @@ pub async fn correct_delayed_updates(world: Arc<World>, admin: Admin) -> Result<
     loop {
         sleep(CORRECTION_INTERVAL).await;
         let settings = admin.get_round().await?.settings;
-        if world.history.lock().unconditional_settings.extract_if(.., |it| *it == settings).next().is_some() {
+        if world.studies[0].history.lock().unconditional_settings.extract_if(.., |it| *it == settings).next().is_some()
+        {
             tracing::info!("an unconditional update has replaced the corrected settings");
             correct_mistakes(&admin).await?;
         }

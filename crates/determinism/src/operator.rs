@@ -13,6 +13,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::model::build_layout;
 use crate::scenario::choose_policy;
+use crate::study::Study;
 use crate::world::World;
 
 const MAX_ACTION_INTERVAL: Duration = Duration::from_millis(2000);
@@ -50,8 +51,8 @@ impl Action {
 pub async fn create_cluster(world: Arc<World>) {
     let sites = world.sites.iter().map(|site| &site.host);
     let spec = build_cluster_spec(build_layout(), world.list_initial_nodes(), sites, world.scenario.settings.clone());
-    match world.open_admin().create_cluster(spec, Arc::new(world.initial_weights.clone())).await {
-        Ok(()) => drop(world.is_created.send_replace(true)),
+    match world.open_admin().create_cluster(spec, Arc::new(world.studies[0].initial_weights.clone())).await {
+        Ok(()) => drop(world.studies[0].is_created.send_replace(true)),
         Err(error) => world.report_violation(format!("progress: cannot create the cluster: {error}")),
     }
 }
@@ -74,9 +75,11 @@ pub async fn run_actions(world: Arc<World>) {
 }
 
 async fn perform_action(world: &Arc<World>, action: Action) -> Result<(), ClientError> {
-    let (admin, minimum) = (world.open_admin(), world.history.lock().highest_version);
+    let study = &*world.choose_study();
+    study.wait_until_created().await;
+    let (admin, minimum) = (world.open_study_admin(study.name), study.history.lock().highest_version);
     let round = admin.get_round().await?;
-    world.record_latest_version(OPERATOR, round.version, minimum);
+    world.record_latest_version(study, OPERATOR, round.version, minimum);
     let version = Version(round.version.0.saturating_sub(world.choose_item(&[0, 1, 1, 2])));
     let name = world.nodes[world.choose_node()].host.clone();
     let request = match action {
@@ -84,7 +87,7 @@ async fn perform_action(world: &Arc<World>, action: Action) -> Result<(), Client
         Action::PauseRounds => world.choose_item(&[AdminAction::PauseRounds, AdminAction::ResumeRounds]),
         Action::ChangePolicy => {
             let settings = Settings { policy: choose_policy(&world.simulation), ..round.settings };
-            world.history.lock().unconditional_settings.push(settings.clone());
+            study.history.lock().unconditional_settings.push(settings.clone());
             AdminAction::UpdateSettings { settings }
         }
         Action::PinVersion => {
@@ -103,20 +106,23 @@ async fn perform_action(world: &Arc<World>, action: Action) -> Result<(), Client
         Action::DrainNode => AdminAction::DrainNode { name },
         Action::RemoveNode => AdminAction::RemoveNode { name },
         Action::Audit if version == Version(0) => return Ok(()),
-        Action::Audit => return audit_version(world, &admin, version).await,
+        Action::Audit => return audit_version(world, study, &admin, version).await,
     };
     tracing::info!(?request, "operator action");
     let record = admin.execute(request).await?;
     if action == Action::Revert {
-        world.history.lock().reverts.extend(record.version.map(|published| (published, version)));
+        study.history.lock().reverts.extend(record.version.map(|published| (published, version)));
     }
     Ok(())
 }
 
-pub async fn audit_version(world: &World, admin: &Admin, version: Version) -> Result<(), ClientError> {
+pub async fn audit_version(world: &World, study: &Study, admin: &Admin, version: Version) -> Result<(), ClientError> {
     let report = admin.audit(version).await?;
     if !report.matches {
-        world.report_violation(format!("P3: the audit of version {version} failed: {:?}", report.mismatches));
+        world.report_study_violation(
+            study,
+            format!("P3: the audit of version {version} failed: {:?}", report.mismatches),
+        );
     }
     Ok(())
 }

@@ -33,7 +33,7 @@ fn choose_victims(world: &World) -> Vec<usize> {
         let zone = (world.simulation.choose_index(zone_count)..world.count_started_nodes()).step_by(zone_count);
         return zone.chain([world.choose_node()]).collect();
     }
-    let stripes = world.durability.lock().placement.stripes.clone();
+    let stripes = world.studies[0].durability.lock().placement.stripes.clone();
     if stripes.is_empty() {
         return Vec::new();
     }
@@ -84,7 +84,7 @@ async fn fail_nodes(world: &World, victims: &[usize], failures: &[Failure], max_
 async fn refuse_chunks(world: &Arc<World>, victims: &[usize]) {
     let is_victim = |node: &NodeId| victims.contains(&(node.0 as usize));
     let find_stripe = |predicate: fn(&StripePlacement) -> bool| {
-        let state = world.durability.lock();
+        let state = world.studies[0].durability.lock();
         state.placement.stripes.iter().find(|it| predicate(it) && it.replicas.iter().any(is_victim)).cloned()
     };
     let Some(stripe) = find_stripe(StripePlacement::has_any_substitutes) else { return };

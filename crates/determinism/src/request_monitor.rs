@@ -36,7 +36,7 @@ impl RequestMonitor {
 
     fn observe_request(&self, source_host: &str, request: &Request<Bytes>) {
         let path = request.uri().path();
-        if path == "/v1/submissions"
+        if path.ends_with("/submissions")
             && let Ok(manifest) = serde_json::from_slice::<Manifest>(request.body())
         {
             self.chunk_lists.lock().insert(manifest.compute_id(), manifest.chunks);

@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use moefed_client::{ClientError, ClientOptions, Event, Observer, Site, SubmissionInput, list_model_stripes};
 use moefed_protocol::api::WeightsFormat;
+use moefed_protocol::config::SiteConfig;
 use moefed_protocol::{Encoding, ExpertIndex, Hash, Receipt, StripeIndex, TokenCounts, Version};
 use moefed_test_cluster::build_site_config;
 use parking_lot::Mutex;
@@ -17,19 +18,27 @@ use crate::history::{Input, SyncRecord};
 use crate::mistakes::{alter_deltas, is_caused_by_mistake};
 use crate::model::{EXPERT_COUNT, Parameters, compute_values_hash};
 use crate::request_monitor::create_transport;
+use crate::study::Study;
 use crate::world::{Variant, World};
 
-/// Runs site `index` until a submission that it began after the faults stopped is acknowledged.
-pub fn start_site(world: &Arc<World>, index: usize) -> JoinHandle<()> {
-    let trainer = Arc::new(Trainer { world: world.clone(), index, state: Mutex::default() });
+/// Runs each site of `study` until a submission that it began after the faults stopped is acknowledged.
+pub fn start_sites(world: &Arc<World>, study: &Arc<Study>) -> Vec<JoinHandle<()>> {
+    study.site_indexes.iter().map(|index| start_site(world, study, *index)).collect()
+}
+
+fn start_site(world: &Arc<World>, study: &Arc<Study>, index: usize) -> JoinHandle<()> {
+    let trainer = Arc::new(Trainer { world: world.clone(), study: study.clone(), index, state: Mutex::default() });
     world.main_process.spawn(async move {
-        trainer.world.wait_until_created().await;
-        trainer.world.sites[index].supervise(&trainer.world, || trainer.clone().run_process().boxed()).await;
+        trainer.study.wait_until_created().await;
+        trainer.world.sites[index]
+            .supervise(&trainer.world, trainer.study.index, || trainer.clone().run_process().boxed())
+            .await;
     })
 }
 
 struct Trainer {
     world: Arc<World>,
+    study: Arc<Study>,
     index: usize,
     state: Mutex<TrainerState>,
 }
@@ -53,10 +62,13 @@ impl Observer for Trainer {
             Event::StripeDownloaded { stripe, hash, .. } => {
                 let mut state = self.state.lock();
                 if state.cached_hashes.remove(stripe) == Some(*hash) || !state.selected_stripes.contains(stripe) {
-                    self.world.report_violation(format!("P6: {} had no need for stripe {stripe}", self.get_name()));
+                    self.world.report_study_violation(
+                        &self.study,
+                        format!("P6: {} had no need for stripe {stripe}", self.get_name()),
+                    );
                 }
             }
-            Event::SubmissionDecided { receipt } => self.world.record_receipt(receipt),
+            Event::SubmissionDecided { receipt } => self.world.record_receipt(&self.study, receipt),
             _ => {}
         }
     }
@@ -74,6 +86,7 @@ impl Trainer {
             self.state.lock().cached_hashes.clear();
         }
         let config = build_site_config(&machine.host, world.build_connection_config());
+        let config = SiteConfig { study: Some(self.study.name.into()), ..config };
         let timeout = Duration::from_secs(world.choose_item(&[3, 600]));
         // Every second site treats its inputs as large, and uploads them while it fills the spool.
         let max_single_pass_bytes = if self.index.is_multiple_of(2) { u64::MAX } else { 0 };
@@ -87,14 +100,14 @@ impl Trainer {
                     Err(ClientError::Unavailable { .. }) => world.count_event("site timeout"),
                     Err(ClientError::StudyFinished(_)) if world.variant == Variant::Mistakes => {
                         world.count_event("loop ended by a finish");
-                        sleep(world.scenario.settings.round_duration).await;
+                        sleep(self.study.settings.round_duration).await;
                     }
                     result => return result,
                 }
             }
         };
         if let Err(error) = run.await {
-            world.report_violation(format!("{} failed: {error}", machine.host));
+            world.report_study_violation(&self.study, format!("{} failed: {error}", machine.host));
         }
     }
 
@@ -117,7 +130,7 @@ impl Trainer {
             let mut base_version = version;
             if !have_faults_stopped {
                 let round_count = world.choose_item(&[0, 1, 1, 1, 3]);
-                sleep(simulation.choose_duration(world.scenario.settings.round_duration * round_count)).await;
+                sleep(simulation.choose_duration(self.study.settings.round_duration * round_count)).await;
                 if simulation.choose_bool(0.05) {
                     base_version = version.get_next();
                 }
@@ -144,18 +157,18 @@ impl Trainer {
     ) -> Result<Version, ClientError> {
         let stripes = list_model_stripes(&*site.get_layout().await?, Some(experts));
         self.state.lock().selected_stripes = stripes.clone();
-        let highest_version = self.world.history.lock().highest_version;
+        let highest_version = self.study.history.lock().highest_version;
         let format = if self.choose_quantization() { WeightsFormat::Quantized } else { WeightsFormat::F32 };
         let version = site.sync_in_format(minimum, Some(experts), format).await?.version;
         let roundings = if format == WeightsFormat::F32 { Default::default() } else { site.list_synced_roundings() };
         roundings.iter().for_each(|_| self.world.count_event("quantized copy"));
-        self.world.record_latest_version(self.get_name(), version, highest_version.max(minimum));
+        self.world.record_latest_version(&self.study, self.get_name(), version, highest_version.max(minimum));
         let mut hashes = BTreeMap::new();
         for stripe in stripes {
             hashes.insert(stripe, compute_values_hash(&site.read_stripe(version, stripe).await?));
         }
         self.state.lock().cached_hashes.extend(&hashes);
-        self.world.history.lock().syncs.push(SyncRecord { site: self.get_name().into(), version, hashes, roundings });
+        self.study.history.lock().syncs.push(SyncRecord { site: self.get_name().into(), version, hashes, roundings });
         Ok(version)
     }
 
@@ -168,7 +181,7 @@ impl Trainer {
         let encoding = world.choose_item(&[Encoding::Lossless, Encoding::Lossless, Encoding::Raw, Encoding::Bf16]);
         let mut state = self.state.lock();
         // The low bits number the inputs.
-        let input_number = world.history.lock().inputs.len() + 1;
+        let input_number = self.study.history.lock().inputs.len() + 1;
         let choose_count = || (simulation.choose_index(1 << 10) << 12 | input_number) as u32;
         let tokens = TokenCounts(experts.into_iter().map(|expert| (expert, choose_count())).collect());
         let (encoding, deltas) = match self.choose_quantization() {
@@ -182,7 +195,7 @@ impl Trainer {
         let input = Input { site: self.get_name().into(), base_version, tokens, encoding, deltas };
         state.inputs.push(input.clone());
         state.is_interrupted = true;
-        world.history.lock().inputs.push(input.clone());
+        self.study.history.lock().inputs.push(input.clone());
         input
     }
 
@@ -190,7 +203,7 @@ impl Trainer {
         let Input { base_version, tokens, encoding, deltas, .. } = input;
         let receipt = site.submit(SubmissionInput { base_version, tokens, encoding, deltas: Arc::new(deltas) }).await?;
         self.state.lock().is_interrupted = false;
-        self.world.record_receipt(&receipt);
+        self.world.record_receipt(&self.study, &receipt);
         Ok(receipt)
     }
 }

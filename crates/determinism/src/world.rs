@@ -7,20 +7,21 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use futures::FutureExt;
 use moefed_client::{Admin, ClientOptions};
 use moefed_platform::simulation::{SimulatedNetwork, SimulatedProcess, Simulation, get_current_process};
-use moefed_protocol::config::{ConnectionConfig, NodeConfig};
+use moefed_protocol::config::{AdminConfig, ConnectionConfig, NodeConfig};
+use moefed_protocol::study::DEFAULT_STUDY_NAME;
 use moefed_protocol::{NodeId, NodeSpec, Receipt, Version};
 use moefed_server::Node;
 use moefed_test_cluster::{self as test_cluster, OPERATOR, build_admin_config, serve_node};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::RECOVERY_TIMEOUT;
-use crate::durability::{DurabilityState, watch_ledger};
-use crate::history::History;
+use crate::concurrent_studies;
+use crate::durability::watch_ledger;
 use crate::machine::Machine;
-use crate::model::Parameters;
 use crate::request_monitor::{self, RequestMonitor};
 use crate::scenario::{Scenario, choose_item};
+use crate::study::Study;
+use crate::{Coverage, RECOVERY_TIMEOUT};
 
 /// What the sites and the operator do besides the scenario's faults and actions.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -29,6 +30,7 @@ pub enum Variant {
     Quantization,
     Mistakes,
     Outages,
+    Studies,
 }
 
 pub struct World {
@@ -40,14 +42,23 @@ pub struct World {
     pub nodes: Vec<Machine>,
     started_node_count: AtomicUsize,
     pub sites: Vec<Machine>,
-    pub initial_weights: Parameters,
-    pub history: Mutex<History>,
-    pub durability: Mutex<DurabilityState>,
+    /// The default study, which has all sites, is the first.
+    pub studies: Vec<Arc<Study>>,
+    pub violations: Mutex<Vec<String>>,
+    pub coverage: Mutex<Coverage>,
     pub request_monitor: RequestMonitor,
-    pub is_created: watch::Sender<bool>,
     pub have_faults_stopped: watch::Sender<bool>,
     /// Owns the drivers' tasks that must outlive the process that starts them.
     pub main_process: SimulatedProcess,
+}
+
+fn create_studies(simulation: &Simulation, scenario: &Scenario, variant: Variant) -> Vec<Arc<Study>> {
+    let all_sites = (0..scenario.site_count).collect();
+    let mut studies = vec![Study::new(simulation, 0, DEFAULT_STUDY_NAME, all_sites, scenario.settings.clone())];
+    if variant == Variant::Studies {
+        studies.extend(concurrent_studies::choose_named_studies(simulation, scenario));
+    }
+    studies.into_iter().map(Arc::new).collect()
 }
 
 impl World {
@@ -56,6 +67,9 @@ impl World {
         if variant == Variant::Mistakes {
             // The outlier rule needs other sites to compare with.
             scenario.site_count += 2;
+        }
+        if variant == Variant::Studies {
+            scenario.site_count = scenario.site_count.max(3);
         }
         if variant == Variant::Outages {
             scenario.add_outages(&simulation);
@@ -68,11 +82,10 @@ impl World {
             nodes: create_machines("node", scenario.initial_node_count + scenario.spare_node_count),
             started_node_count: AtomicUsize::new(0),
             sites: create_machines("site", scenario.site_count),
-            initial_weights: Parameters::generate(&simulation, 0.05, false),
-            history: Mutex::default(),
-            durability: Mutex::default(),
+            studies: create_studies(&simulation, &scenario, variant),
+            violations: Mutex::default(),
+            coverage: Mutex::default(),
             request_monitor: RequestMonitor::default(),
-            is_created: watch::Sender::new(false),
             have_faults_stopped: watch::Sender::new(false),
             main_process: get_current_process().expect("the world is created inside the simulation"),
             scenario,
@@ -83,26 +96,33 @@ impl World {
 
     pub fn report_violation(&self, description: String) {
         tracing::error!(description, "violation");
-        self.history.lock().violations.push(description);
+        self.violations.lock().push(description);
     }
 
     pub fn count_event(&self, name: &str) {
-        *self.history.lock().coverage.entry(name.into()).or_default() += 1;
+        *self.coverage.lock().entry(name.into()).or_default() += 1;
     }
 
-    pub fn record_receipt(&self, receipt: &Receipt) {
-        let first = self.history.lock().receipts.entry(receipt.submission_id).or_insert(receipt.clone()).clone();
+    pub fn report_study_violation(&self, study: &Study, description: String) {
+        self.report_violation(format!("{description} (study {})", study.name));
+    }
+
+    pub fn record_receipt(&self, study: &Study, receipt: &Receipt) {
+        let first = study.history.lock().receipts.entry(receipt.submission_id).or_insert(receipt.clone()).clone();
         if first != *receipt {
-            self.report_violation(format!("P2: the receipt changed from {first:?} to {receipt:?}"));
+            self.report_study_violation(study, format!("P2: the receipt changed from {first:?} to {receipt:?}"));
         }
     }
 
     /// Records the latest `version` as read by a call that began when some client had already seen `minimum`.
-    pub fn record_latest_version(&self, reader: &str, version: Version, minimum: Version) {
+    pub fn record_latest_version(&self, study: &Study, reader: &str, version: Version, minimum: Version) {
         if version < minimum {
-            self.report_violation(format!("P4: {reader} read version {version} after version {minimum} was seen"));
+            self.report_study_violation(
+                study,
+                format!("P4: {reader} read version {version} after version {minimum} was seen"),
+            );
         }
-        let mut history = self.history.lock();
+        let mut history = study.history.lock();
         history.highest_version = history.highest_version.max(version);
     }
 
@@ -121,7 +141,16 @@ impl World {
     }
 
     pub async fn wait_until_created(&self) {
-        let _ = self.is_created.subscribe().wait_for(|is_created| *is_created).await;
+        self.studies[0].wait_until_created().await;
+    }
+
+    /// Draws no random number if there is only one study.
+    pub fn choose_study(&self) -> Arc<Study> {
+        if self.studies.len() == 1 { self.studies[0].clone() } else { self.choose_item(&self.studies) }
+    }
+
+    pub fn list_site_names(&self, study: &Study) -> Vec<String> {
+        study.site_indexes.iter().map(|index| self.sites[*index].host.clone()).collect()
     }
 
     pub fn build_node_spec(&self, index: usize) -> NodeSpec {
@@ -140,7 +169,11 @@ impl World {
 
     /// Returns a new client, which has seen no log index yet.
     pub fn open_admin(self: &Arc<Self>) -> Admin {
-        let config = build_admin_config(self.build_connection_config());
+        self.open_study_admin(DEFAULT_STUDY_NAME)
+    }
+
+    pub fn open_study_admin(self: &Arc<Self>, study: &str) -> Admin {
+        let config = AdminConfig { study: Some(study.into()), ..build_admin_config(self.build_connection_config()) };
         let options = ClientOptions { timeout: RECOVERY_TIMEOUT, ..ClientOptions::default() };
         Admin::open(config, options, request_monitor::create_transport(self, OPERATOR))
             .expect("the configuration is valid")
@@ -153,7 +186,7 @@ impl World {
     pub fn start_next_node(self: &Arc<Self>) {
         let (world, index) = (self.clone(), self.started_node_count.fetch_add(1, Ordering::Relaxed));
         self.main_process.spawn(async move {
-            world.nodes[index].supervise(&world, || world.clone().run_node(index).boxed()).await;
+            world.nodes[index].supervise(&world, 0, || world.clone().run_node(index).boxed()).await;
         });
     }
 

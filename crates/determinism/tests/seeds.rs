@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use moefed_determinism::{
     Outcome, run_disks_seed, run_double_failure_seed, run_mistakes_seed, run_outage_seed, run_punctuality_seed,
-    run_quantized_seed, run_restore_seed, run_seed, run_seeds,
+    run_quantized_seed, run_restore_seed, run_seed, run_seeds, run_studies_seed,
 };
 use moefed_platform::process::get_core_count;
 use parking_lot::Mutex;
@@ -67,6 +67,16 @@ fn fixed_seeds_keep_every_promise_and_reach_every_fault() {
         "durability check",
         "progress check",
     ] {
+        assert!(events.contains(event), "no seed reached {event:?}");
+    }
+}
+
+#[test]
+fn three_studies_with_overlapping_sites_keep_every_promise() {
+    let events = check_seeds(run_studies_seed, 0..40);
+    for event in
+        ["study deleted", "outsider refused", "fault Wipe", "fault CrashAll", "action Revert", "progress check"]
+    {
         assert!(events.contains(event), "no seed reached {event:?}");
     }
 }

@@ -102,11 +102,10 @@ impl Site {
         format: WeightsFormat,
         select_experts: impl FnMut(&RoundInfo) -> Option<BTreeSet<ExpertIndex>>,
     ) -> Result<SyncOutcome> {
-        self.downloader
-            .sync_selection(minimum, experts, format, select_experts, |round| {
-                self.submitter.maintain_spool_best_effort(round)
-            })
-            .await
+        let maintain = |round| self.submitter.maintain_spool_best_effort(round);
+        let outcome = self.downloader.sync_selection(minimum, experts, format, select_experts, maintain).await?;
+        self.count_open_studies().await;
+        Ok(outcome)
     }
 
     /// Like [`Self::wait_and_sync`] and then [`Self::export`] of the synced stripes, but it reads each stripe only once.

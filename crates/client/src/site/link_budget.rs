@@ -21,10 +21,36 @@ fn list_experts_with_stripe(layout: &ModelLayout, predicate: impl Fn(StripeIndex
     layout.iterate_experts().filter(has_stripe).collect()
 }
 
+/// As of the end of the last sync.
+#[derive(Clone, Copy, Default)]
+pub(super) struct UplinkSharing {
+    other_study_count: usize,
+    /// The highest rate since this study was last alone. Uploads that coincide measure only their share of the link.
+    whole_rate: f64,
+}
+
 impl Site {
-    /// Returns the payload rates of the site's own link, from recent transfers.
+    /// Returns the payload rates of the site's own link, from recent transfers. Of the uplink it returns an equal share
+    /// for each of the site's open studies, so that uploads which are planned with it are on time even if they coincide.
     pub fn get_link_rates(&self) -> LinkRates {
-        self.connection.get_link_rates()
+        let (mut rates, sharing) = (self.connection.get_link_rates(), *self.uplink_sharing.lock());
+        if let Some(rate) = rates.uplink_bytes_per_second.as_mut().filter(|_| sharing.other_study_count > 0) {
+            *rate = rate.min(rate.max(sharing.whole_rate) / (sharing.other_study_count + 1) as f64);
+        }
+        rates
+    }
+
+    /// It follows a sync, whose time does not depend on the patients. After a failure the previous count serves.
+    pub(super) async fn count_open_studies(&self) {
+        match self.submitter.budget.count_open_studies().await {
+            Ok(count) => {
+                let rate = self.connection.get_link_rates().uplink_bytes_per_second.unwrap_or(0.0);
+                let mut sharing = self.uplink_sharing.lock();
+                let whole_rate = if count > 1 { rate.max(sharing.whole_rate) } else { rate };
+                *sharing = UplinkSharing { other_study_count: count.saturating_sub(1), whole_rate };
+            }
+            Err(error) => tracing::warn!(%error, "cannot count the studies that share the uplink"),
+        }
     }
 
     /// Returns the experts of which the cache holds no complete version.

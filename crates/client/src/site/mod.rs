@@ -70,6 +70,7 @@ pub struct Site {
     rounds: Arc<RoundWatcher>,
     downloader: Arc<Downloader>,
     submitter: Submitter,
+    uplink_sharing: Arc<parking_lot::Mutex<link_budget::UplinkSharing>>,
 }
 
 /// Reads the site's configuration file and makes its paths absolute, because the working directory may change.
@@ -176,7 +177,7 @@ impl Site {
             maintenance_lock: Arc::default(),
             privacy_file_lock: Arc::default(),
         };
-        Ok(Self { config, connection, directory, rounds, downloader, submitter })
+        Ok(Self { config, connection, directory, rounds, downloader, submitter, uplink_sharing: Arc::default() })
     }
 
     /// Disposes of a forked child's copy of the site. The child's descriptors of the locks are closed, so that the

@@ -11,6 +11,7 @@ mod early_upload;
 mod failover;
 mod known_accounts;
 mod lateness;
+mod shared_budget;
 mod slow_leader;
 mod slow_nodes;
 mod stored_state;

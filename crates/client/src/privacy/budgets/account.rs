@@ -197,8 +197,9 @@ impl StudyAccount {
     /// Returns false if `offer` does not cover the study's charges, so that the next head must be offered too.
     pub fn finish_witness(&mut self, directory: &BudgetDirectory, offer: SitePrivacy) -> Result<bool> {
         self.refresh_record(directory)?;
-        directory.advance_charge_count(self.record.head.charge_count, offer.charge_count)?;
-        self.witnessed_head = Some(Head { charge_count: offer.charge_count, charge_id: offer.charge_id });
+        let head = Head { charge_count: offer.charge_count, charge_id: offer.charge_id };
+        directory.advance_stored_head(&self.record, head)?;
+        self.witnessed_head = Some(head);
         self.log_charged_reports(directory).map(|()| self.is_witnessed())
     }
 
@@ -214,10 +215,12 @@ impl StudyAccount {
             record.studies.insert(self.study.clone(), StudyRecord::default());
             self.write_record(directory, record)?;
         }
-        let (budget, others) = (self.compute_lifetime_budget(), directory.read_other_reservations(&self.study)?);
+        let (budget, others) = (self.compute_lifetime_budget(), directory.list_other_open_studies(&self.study)?);
+        let (study_count, others) = (others.len() + 1, directory.read_reservations(&others)?);
         let campaign = self.record.studies.get(&self.study).and_then(|study| study.campaign.as_ref());
         let next_rules = campaign.map(|campaign| campaign.list_next_rules(self.compute_study_budget()));
-        let reservation = Reservation::compute(&self.record, &others, budget, &next_rules.unwrap_or_default());
+        let reservation =
+            Reservation::compute(&self.record, &others, study_count, budget, &next_rules.unwrap_or_default());
         directory.write_reservation(&self.study, &reservation)?;
         let record = BudgetRecord { joint_bound: Some(self.record.get_joint_bound(budget)), ..self.record.clone() };
         self.allowance = Some(Allowance { reservation, record, budget, held_charges: None, plans: VecDeque::new() });

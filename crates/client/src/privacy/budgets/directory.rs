@@ -13,17 +13,17 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use moefed_platform::FileSystem;
 use moefed_platform::process::run_blocking;
+use moefed_platform::{FileSystem, OpenMode};
 use moefed_protocol::Hash;
 use moefed_protocol::config::SiteConfig;
 use moefed_protocol::study::DEFAULT_STUDY_NAME;
-use moefed_record::{decode_record, encode_record};
+use moefed_record::{RecordError, decode_message, decode_record, encode_record, split_record};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::{Instant, sleep};
 
-use super::record::{BudgetRecord, PatientHash};
+use super::record::{BudgetRecord, Head, PatientHash};
 use super::reservation::Reservation;
 use crate::privacy::log::LOG_FILE;
 use crate::site::state_directory::{Durability, LOCK_FILE, StateDirectory, ignore_missing};
@@ -32,7 +32,9 @@ use crate::{ClientError, Result};
 const BUDGETS_FILE: &str = "patient-budgets";
 const RESERVATIONS_DIRECTORY: &str = "reservations";
 const OPEN_SUFFIX: &str = ".open";
+/// The file beside the key has a count, which earlier releases read, until the record is shared. Then it has the head.
 const CHARGE_COUNT_FORMAT: u32 = 1;
+const HEAD_FORMAT: u32 = 2;
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// The lock is held for a few writes. A process that holds it for this long is stopped, or its disk is.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(120);
@@ -121,7 +123,7 @@ impl BudgetDirectory {
                 return Ok(BudgetRecord::default());
             };
             BudgetRecord::decode(&encoded).map_err(|error| match error {
-                moefed_record::RecordError::Corrupt => io::Error::new(ErrorKind::InvalidData, error),
+                RecordError::Corrupt => io::Error::new(ErrorKind::InvalidData, error),
                 _ => io::Error::other(error),
             })
         })
@@ -180,21 +182,37 @@ impl BudgetDirectory {
         self.key_path.as_deref().ok_or_else(create_error)
     }
 
-    /// Refuses a record whose `record_count` is below the count beside the key, and raises that to `witnessed_count`.
-    /// The key's directory may be read-only. Requires the lock.
-    pub fn advance_charge_count(&self, record_count: u64, witnessed_count: u64) -> Result<()> {
+    /// Refuses a record that is older than the head beside the key, or has another charge in its position. Otherwise it
+    /// advances that head to `witnessed_head`. The key's directory may be read-only. Requires the lock.
+    pub fn advance_stored_head(&self, record: &BudgetRecord, witnessed_head: Head) -> Result<()> {
         let Some(path) = &self.charge_count_path else { return Ok(()) };
-        let stored_count = self.read_optional_file(path)?.map(|encoded| decode_record(CHARGE_COUNT_FORMAT, &encoded));
-        let stored_count =
-            stored_count.unwrap_or(Ok(0)).map_err(io::Error::other).map_err(ClientError::wrap_io(path))?;
+        let decode_head = |encoded: Vec<u8>| match split_record(&encoded)? {
+            (CHARGE_COUNT_FORMAT, message) => Ok(Head { charge_count: decode_message(message)?, charge_id: None }),
+            _ => decode_record(HEAD_FORMAT, &encoded),
+        };
+        let stored = self.read_optional_file(path)?.map(decode_head).transpose();
+        let stored = stored.map_err(io::Error::other).map_err(ClientError::wrap_io(path))?.unwrap_or_default();
+        let (record_count, stored_count) = (record.head.charge_count, stored.charge_count);
         if record_count < stored_count {
             let cause = format!("it has {record_count} charges, but {} counts {stored_count}", path.display());
             return Err(self.create_rollback_error(cause));
         }
-        if witnessed_count > stored_count
-            && let Err(error) =
-                self.root.file_system.write_file_atomically(path, &encode_record(CHARGE_COUNT_FORMAT, &witnessed_count))
-        {
+        if record_count == stored_count && stored.charge_id.is_some() && record.head != stored {
+            return Err(
+                self.create_rollback_error(format!("its charge {record_count} is not that of {}", path.display()))
+            );
+        }
+        let (is_later, encoded) = match record.is_shared() || stored.charge_id.is_some() {
+            true => (
+                witnessed_head.charge_count >= stored_count && witnessed_head != stored,
+                encode_record(HEAD_FORMAT, &witnessed_head),
+            ),
+            false => (
+                witnessed_head.charge_count > stored_count,
+                encode_record(CHARGE_COUNT_FORMAT, &witnessed_head.charge_count),
+            ),
+        };
+        if is_later && let Err(error) = self.root.file_system.write_file_atomically(path, &encoded) {
             tracing::warn!(
                 "cannot write {} ({error}), so a rollback of both the site and the cluster would not be detected",
                 path.display()
@@ -215,6 +233,13 @@ impl BudgetDirectory {
 
     /// Returns `None` if the study is open already. Requires the lock, because a probe would look like an open study.
     pub fn try_open_study(&self, study: &str) -> Result<Option<FileLock>> {
+        // `lock_file` does not promise a directory entry, by which the other studies find this one.
+        self.reservations.open_file(&format!("{study}{OPEN_SUFFIX}"), OpenMode::Create)?;
+        self.try_lock_study(study)
+    }
+
+    /// Removes the reservation of a study that is not open.
+    fn try_lock_study(&self, study: &str) -> Result<Option<FileLock>> {
         let lock = self.reservations.try_lock_file(&format!("{study}{OPEN_SUFFIX}"))?;
         Ok(lock.inspect(|_| self.reservations.remove_file(&format_reservation_name(study))))
     }
@@ -224,7 +249,7 @@ impl BudgetDirectory {
         let mut studies = Vec::new();
         for name in self.reservations.list_directory("")? {
             if let Some(study) = name.strip_suffix(OPEN_SUFFIX).filter(|study| *study != own_study)
-                && self.try_open_study(study)?.is_none()
+                && self.try_lock_study(study)?.is_none()
             {
                 studies.push(study.into());
             }
@@ -233,8 +258,8 @@ impl BudgetDirectory {
     }
 
     /// Requires the lock.
-    pub fn read_other_reservations(&self, own_study: &str) -> Result<Vec<Reservation>> {
-        let names = self.list_other_open_studies(own_study)?.into_iter().map(|study| format_reservation_name(&study));
+    pub fn read_reservations(&self, studies: &[String]) -> Result<Vec<Reservation>> {
+        let names = studies.iter().map(|study| format_reservation_name(study));
         names.filter_map(|name| self.reservations.read_record(&name).transpose()).collect()
     }
 
@@ -246,7 +271,7 @@ impl BudgetDirectory {
     /// An earlier release takes only the default study's lock, and overwrites the record from its memory. It must have
     /// ended before the record is first shared, and cannot open it afterwards. Requires the lock.
     pub fn check_no_earlier_release(&self) -> Result<()> {
-        if self.try_open_study(DEFAULT_STUDY_NAME)?.is_none() || self.root.try_lock_file(LOCK_FILE)?.is_some() {
+        if self.try_lock_study(DEFAULT_STUDY_NAME)?.is_none() || self.root.try_lock_file(LOCK_FILE)?.is_some() {
             return Ok(());
         }
         Err(ClientError::InvalidInput(format!(

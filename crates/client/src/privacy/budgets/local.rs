@@ -166,6 +166,11 @@ impl BudgetService for LocalBudget {
                 (config.epsilon, config.delta) =
                     (Some(config.get_epsilon().min(epsilon)), Some(config.get_delta().min(delta)));
             }
+            BudgetRequest::CountOpenStudies => {
+                let study = self.connection.study.clone();
+                let other_studies = self.directory.run_locked(move |it| it.list_other_open_studies(&study)).await?;
+                return Ok(BudgetReply::Count(other_studies.len() + 1));
+            }
             BudgetRequest::AppendToLog(entry) => {
                 let unheld_entry = self.account.lock().hold_log_entry(*entry);
                 if let Some(entry) = unheld_entry {

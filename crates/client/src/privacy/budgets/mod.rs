@@ -10,7 +10,7 @@
 //!   record names it, and only once the cluster has witnessed a later head of the record.
 //! - Only a head that the cluster has witnessed is replaced, by one whose count is higher by one. A lost, copied or
 //!   rolled-back record therefore never overtakes the cluster's count.
-//! - A copy of the witnessed count is beside the key, because a restore lowers the cluster's.
+//! - A copy of the witnessed head is beside the key, because a restore lowers the cluster's.
 //! - Held charges are in memory only. Between a reservation and its release a study writes nothing that another reads,
 //!   and reads no other study's spending, so no study depends on how far another's passes have got.
 //! - The lock is never held during a request or a pass.

@@ -20,14 +20,22 @@ pub(super) struct Reservation {
 }
 
 impl Reservation {
-    /// Takes half of what is neither spent nor reserved, so that a stalled study leaves the others enough. Where
-    /// `next_rules` cost more, as at the end of a campaign that spends all, it takes that.
-    pub fn compute(record: &BudgetRecord, others: &[Self], budget: Cost, next_rules: &[CostRule]) -> Self {
+    /// Takes an equal share for each of the `study_count` open studies and one more, and at most half of what is free, so
+    /// that a stalled study leaves the others enough. Where `next_rules` cost more, as at the end of a campaign that spends
+    /// all, it takes that.
+    pub fn compute(
+        record: &BudgetRecord,
+        others: &[Self],
+        study_count: usize,
+        budget: Cost,
+        next_rules: &[CostRule],
+    ) -> Self {
         let compute_amount = |spent_cost: Cost, reserved_amount: Cost| {
             let remaining_budget = budget.saturating_sub(spent_cost);
             let free_amount = remaining_budget.saturating_sub(reserved_amount);
             let next_cost = next_rules.iter().map(|rule| rule.compute_cost(remaining_budget)).sum();
-            free_amount.min(Cost::max(next_cost, free_amount / 2))
+            let equal_share = remaining_budget / (study_count as Cost + 1);
+            equal_share.min(free_amount / 2).max(next_cost).min(free_amount)
         };
         let tables = record.studies.values().map(|study| &study.spent_costs).chain(others.iter().map(|it| &it.amounts));
         let patients = BTreeSet::from_iter(tables.flat_map(BTreeMap::keys).copied());

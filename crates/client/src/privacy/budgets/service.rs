@@ -38,6 +38,8 @@ pub enum BudgetRequest {
         epsilon: f64,
         delta: f64,
     },
+    /// Returns [`BudgetReply::Count`] of the site's open studies, this one included. They share its uplink.
+    CountOpenStudies,
     /// The service sets the entry's study, mode and epsilon.
     AppendToLog(Box<LogEntry>),
 }
@@ -47,6 +49,7 @@ pub enum BudgetReply {
     Done,
     State(BudgetState),
     Noise(MergedNoise),
+    Count(usize),
     /// `None` if the schedule has no such charge.
     Charge(Option<Box<Charge>>),
 }
@@ -92,6 +95,13 @@ impl dyn BudgetService {
         match self.call(BudgetRequest::GetState).await? {
             BudgetReply::State(state) => Ok(state),
             _ => create_reply_error("state"),
+        }
+    }
+
+    pub async fn count_open_studies(&self) -> Result<usize> {
+        match self.call(BudgetRequest::CountOpenStudies).await? {
+            BudgetReply::Count(count) => Ok(count),
+            _ => create_reply_error("count"),
         }
     }
 
