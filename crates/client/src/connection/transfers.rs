@@ -27,6 +27,9 @@ impl Drop for InFlightBytes<'_> {
 impl Connection {
     /// Returns the limit for one address. It is twice an even share, because transfers follow their stripes.
     pub(super) fn get_max_connection_count(&self, direction: Direction) -> MaxConnectionCount {
+        if self.is_overloaded() {
+            return MaxConnectionCount(1);
+        }
         let rate = self.get_link_estimate(direction).lock().get_peak_rate();
         let endpoints = self.endpoints.lock();
         let total_count = compute_connection_count(rate, endpoints.get_round_trip());

@@ -2,6 +2,7 @@
 //!
 //! There is one HTTP/2 connection per address and [`Lane`], or up to [`MaxConnectionCount`]. Each is replaced when it
 //! closes or stops answering pings. A server or proxy that offers only HTTP/1.1 gets one per concurrent request.
+//! A client keeps only one idle control connection, and one bulk connection for each address: a node has those of all sites.
 //! HTTP/1.1 has no ping, and a firewall may discard an idle connection silently, so only a recently used one is reused.
 
 use std::collections::HashMap;
@@ -31,6 +32,8 @@ use crate::{Lane, MaxConnectionCount, TransferProgress, Transport, TransportErro
 const MAX_IDLE_HTTP1_CONNECTION_COUNT: usize = 16;
 /// Longer than the pauses within a set of transfers and between polls, and shorter than any firewall's idle timeout.
 const MAX_HTTP1_IDLE_DURATION: Duration = Duration::from_secs(3);
+/// Longer than the intervals between the probes of one node.
+const MAX_SURPLUS_IDLE_DURATION: Duration = Duration::from_secs(10);
 
 /// Each with the time of its last response.
 type IdleConnections = Mutex<Vec<(http1::SendRequest<RequestBody>, Instant)>>;
@@ -49,11 +52,33 @@ struct PoolEntry {
     attempt: Option<SessionAttempt>,
     /// Every request in flight holds a clone.
     requests: Arc<()>,
+    /// When it was last found with a request in flight.
+    used_at: Option<Instant>,
+}
+
+type Sessions = HashMap<(Authority, Lane), Vec<PoolEntry>>;
+
+/// Keeps the first bulk connection of each address, and the control connection that was used last.
+fn close_surplus_connections(sessions: &mut Sessions, now: Instant) {
+    let control_pools = sessions.iter().filter(|((_, lane), _)| *lane == Lane::Control);
+    let last_control_use = control_pools.flat_map(|(_, pool)| pool).filter_map(|entry| entry.used_at).max();
+    for ((_, lane), pool) in sessions {
+        for entry in pool.iter_mut().skip(usize::from(*lane == Lane::Bulk)) {
+            if Arc::strong_count(&entry.requests) > 1 {
+                entry.used_at = Some(now);
+            } else if entry.used_at.is_some_and(|time| now - time >= MAX_SURPLUS_IDLE_DURATION)
+                && (*lane, entry.used_at) != (Lane::Control, last_control_use)
+            {
+                *entry = PoolEntry::default();
+            }
+        }
+    }
 }
 
 pub struct HttpsTransport {
     connector: Arc<Connector>,
-    sessions: Mutex<HashMap<(Authority, Lane), Vec<PoolEntry>>>,
+    sessions: Mutex<Sessions>,
+    is_node: bool,
     max_response_bytes: usize,
     control_runtime: Option<Handle>,
 }
@@ -62,7 +87,8 @@ impl HttpsTransport {
     pub fn new(options: HttpsOptions) -> Result<Self, HttpsSetupError> {
         let connector = Arc::new(Connector::new(&options)?);
         let HttpsOptions { max_response_bytes, control_runtime, .. } = options;
-        Ok(Self { connector, sessions: Mutex::default(), max_response_bytes, control_runtime })
+        let is_node = options.client_identity.is_some();
+        Ok(Self { connector, sessions: Mutex::default(), is_node, max_response_bytes, control_runtime })
     }
 
     /// Fails if the environment selects an invalid proxy for `address`.
@@ -74,11 +100,15 @@ impl HttpsTransport {
     fn select_session(&self, request: &Request<Bytes>, authority: &Authority) -> (SessionAttempt, Arc<()>) {
         let lane = request.extensions().get().copied().unwrap_or_default();
         let max_count = request.extensions().get().map_or(1, |MaxConnectionCount(count)| *count).max(1);
-        let mut sessions = self.sessions.lock();
+        let (mut sessions, now) = (self.sessions.lock(), Instant::now());
+        if lane == Lane::Control && !self.is_node {
+            close_surplus_connections(&mut sessions, now);
+        }
         let pool = sessions.entry((authority.clone(), lane)).or_default();
         pool.resize_with(pool.len().max(max_count), PoolEntry::default);
         let entry = pool[..max_count].iter_mut().min_by_key(|entry| Arc::strong_count(&entry.requests));
         let entry = entry.expect("max_count is positive");
+        entry.used_at = Some(now);
         (self.get_session(request.uri(), lane, entry), entry.requests.clone())
     }
 
@@ -184,5 +214,28 @@ impl Transport for HttpsTransport {
                 Ok(response)
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_idle_surplus_connections_are_closed() {
+        let started_at = Instant::now();
+        let create_entry =
+            |seconds| PoolEntry { used_at: Some(started_at + Duration::from_secs(seconds)), ..PoolEntry::default() };
+        let pools = [
+            ("probed:1", Lane::Control, vec![create_entry(0)]),
+            ("polled:1", Lane::Control, vec![create_entry(1)]),
+            ("probed:1", Lane::Bulk, [0, 0, 0, 55].map(create_entry).into()),
+        ];
+        let keys = pools.each_ref().map(|(address, lane, _)| (Authority::from_static(address), *lane));
+        let mut sessions = Sessions::from_iter(keys.clone().into_iter().zip(pools.map(|(.., pool)| pool)));
+        let _request = sessions[&keys[2]][2].requests.clone();
+        close_surplus_connections(&mut sessions, started_at + Duration::from_secs(60));
+        let are_kept = keys.map(|key| Vec::from_iter(sessions[&key].iter().map(|entry| entry.used_at.is_some())));
+        assert_eq!(are_kept, [vec![false], vec![true], vec![true, false, true, true]]);
     }
 }
