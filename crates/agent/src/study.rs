@@ -158,8 +158,8 @@ impl Study {
             let hash = published.hash;
             let report_waiting = || {
                 if *self.state.borrow() != Some((hash, AgentState::AwaitingApproval)) {
-                    let path = self.kit.path.display();
-                    tracing::info!("to review the package, run: moefed site approve {hash} --config {path}");
+                    let (path, study) = (self.kit.path.display(), self.config.get_study());
+                    tracing::info!("to review the package, run: moefed site approve {hash} --study {study} --config {path}");
                     self.set_state(hash, AgentState::AwaitingApproval);
                 }
             };
