@@ -236,3 +236,7 @@ The reader's own two changes in `promises` were then read by another model, whic
 | `server`: `sites_reach_no_endpoint_that_shows_deltas_or_counts_of_others` | The list gains `GET /v1/studies` |
 | `server`: `shard_without_a_majority_delays_only_what_needs_it_...` | It assumed that the one replica which returns had the pending chunk, but an upload returns after two copies. It failed at seed 9 before studies were added, and at seed 1 after. It now waits for the third copy before the crash. Its assertions are unchanged |
 | `store`: `keys_with_any_stripe_index_...`, `each_priority_leaves_space_...` | The upper 11 bits of a stripe index are now the study. Both reach the stored index `u32::MAX` as the last stripe of the last study, and the first repeats every check in four studies |
+| `determinism`: `rounds_proceed_on_small_disks_of_unequal_size` | It needed a blocked round from one of 48 seeds, whose disk sizes change with any build. None blocked once nodes exchanged the sites' contacts, and one without that. All 48 seeds and every check stay. Four more run on disks that the pins must fill |
+| `server`: `sites_reach_no_endpoint_that_shows_deltas_or_counts_of_others` | The list gains `GET /v1/package`, `GET /v1/package/blocks/{hash}` and `PUT /v1/site-state` |
+| `promises`: `check_data_minimization` | A manifest may have `package_hash` |
+| `cli`: `mean_is_marked_where_a_large_site_leaves_...` | It passes the two further arguments of `listMeans`. Its data and its expectation stay |

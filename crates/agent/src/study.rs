@@ -159,7 +159,9 @@ impl Study {
             let report_waiting = || {
                 if *self.state.borrow() != Some((hash, AgentState::AwaitingApproval)) {
                     let (path, study) = (self.kit.path.display(), self.config.get_study());
-                    tracing::info!("to review the package, run: moefed site approve {hash} --study {study} --config {path}");
+                    tracing::info!(
+                        "to review the package, run: moefed site approve {hash} --study {study} --config {path}"
+                    );
                     self.set_state(hash, AgentState::AwaitingApproval);
                 }
             };

@@ -42,11 +42,31 @@ enum Disturbance {
     PinVersions,
 }
 
+/// The values from which a seed chooses.
+struct Choices {
+    node_counts: &'static [u32],
+    disturbances: &'static [Disturbance],
+    /// A disk exceeds [`MIN_DISK_BYTES`] by less than this.
+    spare_bytes: u64,
+}
+
 pub async fn run_rounds(simulation: Simulation) -> Coverage {
     use Disturbance::*;
 
+    let disturbances = &[Crash, Wipe, ShrinkDisk, FillDiskAndRestart, AddFullNodeAndCrash, PinVersions];
+    run_chosen_rounds(simulation, Choices { node_counts: &[3, 4, 5], disturbances, spare_bytes: 10 * MODEL_BYTES })
+        .await
+}
+
+/// No disk has space for all pinned versions, so a round blocks with every seed.
+pub async fn run_blocking_rounds(simulation: Simulation) -> Coverage {
+    let choices = Choices { node_counts: &[3], disturbances: &[Disturbance::PinVersions], spare_bytes: MODEL_BYTES };
+    run_chosen_rounds(simulation, choices).await
+}
+
+async fn run_chosen_rounds(simulation: Simulation, choices: Choices) -> Coverage {
     let mut options = ClusterOptions {
-        node_count: choose_item(&simulation, &[3, 4, 5]),
+        node_count: choose_item(&simulation, choices.node_counts),
         zone_count: choose_item(&simulation, &[0, 0, 3]),
         parameter_count: PARAMETER_COUNT,
         ..ClusterOptions::default()
@@ -55,12 +75,11 @@ pub async fn run_rounds(simulation: Simulation) -> Coverage {
     options.settings.replace_node_after = Duration::from_secs(4);
     options.resources.reserved_disk_bytes = RESERVED_BYTES;
     options.tuning.store.segment_bytes = choose_item(&simulation, &[MODEL_BYTES / 4, 2 * MODEL_BYTES, 64 << 20]);
-    let disturbance =
-        choose_item(&simulation, &[Crash, Wipe, ShrinkDisk, FillDiskAndRestart, AddFullNodeAndCrash, PinVersions]);
+    let disturbance = choose_item(&simulation, choices.disturbances);
     let disturbed_round = 1 + simulation.choose_index(ROUND_COUNT as usize - 3) as u64;
     let cluster = TestCluster::start_empty(simulation, options).await;
     let disk_sizes = Vec::from_iter((0..cluster.options.node_count).map(|index| {
-        let disk_bytes = MIN_DISK_BYTES + cluster.simulation.choose_index(10 * MODEL_BYTES as usize) as u64;
+        let disk_bytes = MIN_DISK_BYTES + cluster.simulation.choose_index(choices.spare_bytes as usize) as u64;
         cluster.get_node(index).disk.set_capacity_bytes(Some(disk_bytes));
         disk_bytes
     }));
@@ -76,14 +95,18 @@ pub async fn run_rounds(simulation: Simulation) -> Coverage {
         let mut publication = Box::pin(async { tokio::join!(biased; run_round(&cluster), disturb) });
         if timeout(PROGRESS_TIMEOUT, &mut publication).await.is_err() {
             let status = cluster.admin.get_status().await.unwrap();
-            assert!(disturbance == PinVersions, "progress: round {round} with {disturbance:?}: {:?}", status.problems);
+            assert!(
+                disturbance == Disturbance::PinVersions,
+                "progress: round {round} with {disturbance:?}: {:?}",
+                status.problems
+            );
             for version in status.retained_versions {
                 cluster.execute_action(AdminAction::UnpinVersion { version }).await;
             }
             timeout(PROGRESS_TIMEOUT, publication).await.expect("progress: the round is blocked after the unpin");
             coverage.insert("unpin".into(), 1);
         }
-        if disturbance == PinVersions {
+        if disturbance == Disturbance::PinVersions {
             cluster.execute_action(AdminAction::PinVersion { version: round }).await;
         }
         for (disk_bytes, index) in disk_sizes.iter().zip(0..) {

@@ -106,6 +106,11 @@ pub fn run_disks_seed(seed: u64) -> Outcome {
     simulate_seed(seed, async |simulation| (Vec::new(), finite_disks::run_rounds(simulation).await))
 }
 
+/// Like [`run_disks_seed`], on disks that pinned versions are certain to fill.
+pub fn run_full_disks_seed(seed: u64) -> Outcome {
+    simulate_seed(seed, async |simulation| (Vec::new(), finite_disks::run_blocking_rounds(simulation).await))
+}
+
 /// `scenario` returns its violations and coverage. A panic in any simulated process is a violation too.
 fn simulate_seed(seed: u64, scenario: impl AsyncFnOnce(Simulation) -> (Vec<String>, Coverage) + UnwindSafe) -> Outcome {
     let run = || {

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use moefed_determinism::{
-    Outcome, run_disks_seed, run_double_failure_seed, run_mistakes_seed, run_outage_seed, run_punctuality_seed,
-    run_quantized_seed, run_restore_seed, run_seed, run_seeds, run_studies_seed,
+    Outcome, run_disks_seed, run_double_failure_seed, run_full_disks_seed, run_mistakes_seed, run_outage_seed,
+    run_punctuality_seed, run_quantized_seed, run_restore_seed, run_seed, run_seeds, run_studies_seed,
 };
 use moefed_platform::process::get_core_count;
 use parking_lot::Mutex;
@@ -42,10 +42,13 @@ fn outages_of_two_replicas_keep_every_promise() {
 
 #[test]
 fn rounds_proceed_on_small_disks_of_unequal_size() {
-    // These pin every version on three nodes. Half of such seeds block a round, and which ones changes with any build.
+    // These pin every version on three nodes. Whether any of them blocks a round changes with any build.
     const PINNING_SEEDS: [u64; 8] = [1000, 1002, 1003, 1049, 1072, 1088, 1109, 1134];
     let mut events = check_seeds(run_disks_seed, 0..40);
     events.extend(check_seeds(|index| run_disks_seed(PINNING_SEEDS[index as usize]), 0..PINNING_SEEDS.len() as u64));
+    let blocking_events = check_seeds(run_full_disks_seed, 0..4);
+    assert!(blocking_events.contains("unpin"), "{blocking_events:?}");
+    events.extend(blocking_events);
     assert_eq!(events.len(), 8, "{events:?}");
 }
 
