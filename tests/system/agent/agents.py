@@ -6,6 +6,7 @@ import subprocess
 import textwrap
 from pathlib import Path
 
+import numpy as np
 import psutil
 
 from system.harness import create_directory, wait_until
@@ -28,6 +29,49 @@ with moefed.Site("site.toml") as site:
         {epilogue}
         version = snapshot.version + 1
 """
+PRIVATE_LOOP = """
+import os
+import torch
+import moefed.torch
+
+class Model(torch.nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.gate = torch.nn.Linear(8, 4, bias=False)
+        self.experts = torch.nn.ModuleList(torch.nn.Linear(8, 2, bias=False) for _ in range(4))
+
+    def forward(self, tokens):
+        scores, choices = self.gate(tokens).softmax(1).topk(1)
+        outputs = torch.zeros(len(tokens), 2)
+        for expert in choices.unique().tolist():
+            rows = torch.where(choices[:, 0] == expert)[0]
+            outputs = outputs.index_add(0, rows, self.experts[expert](tokens[rows]) * scores[rows])
+        return outputs
+
+def create_model():
+    return Model()
+
+def compute_loss(model, records):
+    return (model(records) - 1).square().mean()
+
+def compute_metrics(model, records):
+    return {"loss": compute_loss(model, records)}
+
+def train():
+    patients = {f"patient-{index}": torch.randn(8, 8) for index in range(150)}
+    with moefed.torch.Site(os.environ["MOEFED_SITE_CONFIG"], create_model) as site:
+        for training_round in site.iterate_rounds():
+            training_round.evaluate_patients(patients, compute_metrics, {"loss": (0, 5)})
+            training_round.train_patients(patients, compute_loss)
+            training_round.submit()
+"""
+
+
+def create_private_model():
+    """Returns the weights for `PRIVATE_LOOP`."""
+    generator = np.random.default_rng(0)
+    shapes = {"gate.weight": (4, 8)} | {f"experts.{expert}.weight": (2, 8) for expert in range(4)}
+    return {name: generator.standard_normal(shape, "f4") for name, shape in shapes.items()}
 
 
 def format_numpy_program(scale=1, preamble="", epilogue=""):

@@ -2,9 +2,15 @@
 
 import collections
 
-import numpy as np
-
-from system.agent.agents import Agent, get_site_states, list_sandbox_processes, publish_package, write_package
+from system.agent.agents import (
+    PRIVATE_LOOP,
+    Agent,
+    create_private_model,
+    get_site_states,
+    list_sandbox_processes,
+    publish_package,
+    write_package,
+)
 from system.harness import Cluster, wait_until
 
 SITE_COUNT, PRIVATE_SITES, UNAPPROVING_SITE, FAILING_SITE = 20, ["s0", "s1", "s2"], "s18", "s19"
@@ -38,42 +44,6 @@ def train(package_number):
             site.submit(snapshot.version, deltas, dict.fromkeys(range(4), 100 * package_number))
             version = snapshot.version + 1
 """
-PRIVATE_LOOP = """
-import os
-import torch
-import moefed.torch
-
-class Model(torch.nn.Module):
-    def __init__(self):
-        super().__init__()
-        self.gate = torch.nn.Linear(8, 4, bias=False)
-        self.experts = torch.nn.ModuleList(torch.nn.Linear(8, 2, bias=False) for _ in range(4))
-
-    def forward(self, tokens):
-        scores, choices = self.gate(tokens).softmax(1).topk(1)
-        outputs = torch.zeros(len(tokens), 2)
-        for expert in choices.unique().tolist():
-            rows = torch.where(choices[:, 0] == expert)[0]
-            outputs = outputs.index_add(0, rows, self.experts[expert](tokens[rows]) * scores[rows])
-        return outputs
-
-def create_model():
-    return Model()
-
-def compute_loss(model, records):
-    return (model(records) - 1).square().mean()
-
-def compute_metrics(model, records):
-    return {"loss": compute_loss(model, records)}
-
-def train():
-    patients = {f"patient-{index}": torch.randn(8, 8) for index in range(150)}
-    with moefed.torch.Site(os.environ["MOEFED_SITE_CONFIG"], create_model) as site:
-        for training_round in site.iterate_rounds():
-            training_round.evaluate_patients(patients, compute_metrics, {"loss": (0, 5)})
-            training_round.train_patients(patients, compute_loss)
-            training_round.submit()
-"""
 
 
 def publish_numbered_package(cluster, package_number):
@@ -83,12 +53,9 @@ def publish_numbered_package(cluster, package_number):
 
 
 def create_cluster():
-    generator = np.random.default_rng(0)
-    shapes = {"gate.weight": (4, 8)} | {f"experts.{expert}.weight": (2, 8) for expert in range(4)}
-    model = {name: generator.standard_normal(shape, "f4") for name, shape in shapes.items()}
     # The private sites' noise is far above the other sites' deltas.
     settings = {"round_duration": "6s", "outlier_rms_factor": 0, "retained_rounds": 64}
-    cluster = Cluster(model, site_count=SITE_COUNT, node_count=5, settings=settings)
+    cluster = Cluster(create_private_model(), site_count=SITE_COUNT, node_count=5, settings=settings)
     for site in PRIVATE_SITES:
         cluster.get_kit(site).write_text(cluster.get_kit(site).read_text().replace('"public"', '"differential"'))
     return cluster

@@ -135,6 +135,21 @@ def test_unmapped_dataset_is_reported_and_a_corrected_kit_applies_without_a_rest
     agent.wait_for_receipts(1)
 
 
+def test_agent_runs_each_study_that_the_site_is_in(cluster):
+    cluster.request_json("study", "create", "sepsis", "--model", "model.safetensors")
+    hashes = [
+        publish_package(cluster, write_package(format_numpy_program())),
+        publish_package(cluster, write_package(format_numpy_program(scale=2)), "--study", "sepsis"),
+    ]
+    agent = Agent(cluster, 0).approve_package(hashes[0]).start_process()
+    agent.wait_for_receipts(1)
+    agent.wait_for_state("awaiting_approval", "--study", "sepsis")
+    agent.approve_package(hashes[1], "--study", "sepsis").wait_for_receipts(1, "--study", "sepsis")
+    cluster.request_json("round", "close", "--study", "sepsis")
+    assert cluster.export_model(1, "--study", "sepsis")["experts.0.w"][0] == 0.25
+    assert cluster.export_model(cluster.close_round())["experts.0.w"][0] == 0.125
+
+
 def test_run_trains_a_package_through_agents(cluster):
     package_directory = write_package(format_numpy_program(), specification='[model]\npath = "model.safetensors"\n')
     (package_directory / "model.safetensors").symlink_to(cluster.directory / "model.safetensors")
