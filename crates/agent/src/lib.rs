@@ -31,6 +31,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use crate::files::{is_acquired, open_lock_file};
+use crate::interpreter::Interpreter;
 use crate::known_nodes::KnownNodes;
 use crate::sandbox::Sandbox;
 
@@ -131,6 +132,7 @@ async fn supervise_studies(kit: Arc<Kit>) -> Result<()> {
         return Err(ClientError::StateLocked(directory).into());
     }
     Sandbox::new(&kit.list_private_paths(None))?.run_to_success(&["true".into()]).await?;
+    Interpreter::inspect(&kit.config.agent).await?;
     tracing::info!(site = kit.config.site, mode = %kit.config.privacy.get_mode(), "the agent has started");
 
     let cluster_config = SiteConfig { study: None, ..kit.config.clone() };

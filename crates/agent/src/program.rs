@@ -198,6 +198,7 @@ impl<'a> Program<'a> {
             .inherit_variables(INHERITED_VARIABLES)
             .set_variable("MOEFED_SITE_CONFIG", "/study/site.toml")
             .set_variable("MOEFED_DATASET", "/dataset")
+            .set_variable("MOEFED_PACKAGE_HASH", self.approved.package.get_hash().to_string())
             .set_variable("PYTHONUNBUFFERED", "1");
         if self.study.config.agent.allow_gpu {
             sandbox.share_gpus()?;

@@ -179,7 +179,8 @@ impl<'a> Supervisor<'a> {
         self.set_state(AgentState::Ready);
         loop {
             self.wait_while_exited(progress.exit.take().filter(|_| !is_local_run)).await;
-            let activity = watch::Sender::new(Activity::new(RoundClock::new(&self.fetch_round().await)));
+            let first_clock = RoundClock::new(&self.fetch_round().await);
+            let activity = watch::Sender::new(Activity::new(first_clock));
             let result = self.run_program(program, dataset, &activity).await;
             let Activity { clock, step_count, .. } = *activity.borrow();
             match result {
@@ -198,6 +199,8 @@ impl<'a> Supervisor<'a> {
             }
             if result.is_err() {
                 self.set_state(AgentState::Failed);
+                // A finished study gets one more run, which can deliver its last results.
+                progress.exit = first_clock.is_finished.then_some(ExitCause::StudyFinished);
                 restart_delay = if step_count > 0 { MIN_RESTART_DELAY } else { clock.duration.min(2 * restart_delay) };
                 sleep(if is_differential { Duration::ZERO } else { restart_delay }).await;
             }

@@ -57,11 +57,10 @@ def test_approval_limits_the_epsilon_of_a_study_that_asks_for_the_whole_budget()
     # Each statistic asks for a quarter of the budget.
     program = """
 import moefed
-from moefed.statistics import Count
 
 with moefed.Site("site.toml") as site:
     for index in range(6):
-        statistics = {f"patients-{index}": Count()}
+        statistics = {f"patients-{index}": moefed.Count()}
         site.report_statistics(dict.fromkeys(range(200)), statistics, budget_share=0.25, release_seconds=0.01)
 """
     agent = Agent(cluster, 0).approve_package(publish_package(cluster, write_package(program)), "--max-epsilon", 1.5)

@@ -59,6 +59,43 @@ def test_killed_agent_leaves_no_process_and_resumes_without_another_synthetic_ru
     assert agent.log_path.read_text().count("completed a round on its synthetic patients") == 1
 
 
+def test_replaced_program_delivers_its_step_and_gets_no_later_version(cluster):
+    pause = """
+import time
+def wait_for_release():
+    pathlib.Path("/state/training").touch()
+    while not (dataset["is_synthetic"] or pathlib.Path(os.environ["MOEFED_DATASET"], "release").exists()):
+        time.sleep(0.05)
+    return 1
+"""
+    first_hash = publish_package(cluster, write_package(format_numpy_program("wait_for_release()", pause)))
+    slow_agent, fast_agent = (Agent(cluster, site).approve_package(first_hash).start_process() for site in range(2))
+    (fast_agent.dataset / "release").touch()
+    fast_agent.wait_for_receipts(1)
+    slow_agent.wait_until((slow_agent.get_study_directory() / "state" / "training").exists)
+
+    second_hash = publish_package(cluster, write_package(format_numpy_program()))
+    for agent in slow_agent, fast_agent:
+        agent.approve_package(second_hash)
+    cluster.close_round()
+    fast_agent.wait_for_receipts(2)
+    # Each agent has then fetched the new offer, which it does every 2 s.
+    time.sleep(3)
+    (slow_agent.dataset / "release").touch()
+    for agent, first_status in (slow_agent, "deferred"), (fast_agent, "accepted"):
+        receipts = [(it["status"], it["package_hash"]) for it in agent.wait_for_receipts(2)]
+        assert receipts == [(first_status, first_hash), ("accepted", second_hash)]
+
+
+def test_failing_program_of_a_finished_study_is_restarted_only_once(cluster):
+    agent = start_approved_agent(cluster, write_package(format_numpy_program()))
+    agent.wait_for_receipts(1)
+    cluster.request_json("study", "finish")
+    agent.wait_until(lambda: agent.log_path.read_text().count("the program ended with") == 2)
+    time.sleep(4)
+    assert agent.log_path.read_text().count("the program ended with") == 2
+
+
 def test_traceback_after_the_synthetic_submission_reaches_the_operator(cluster):
     agent = start_approved_agent(cluster, write_package(format_numpy_program(epilogue="print(receipt.version)")))
     agent.wait_for_state("failed")

@@ -22,7 +22,7 @@ use super::{Broker, ProgramRequest, create_refusal};
 pub(super) enum Release {
     None,
     Submission(Box<Manifest>),
-    Report(Version),
+    Evaluation(Version),
 }
 
 type Result<T> = std::result::Result<T, ClientError>;
@@ -69,9 +69,11 @@ impl Broker {
                 (body, Release::None)
             }
             Route::Metrics => {
-                self.check_metrics(&body).await?;
-                let version = parse_body::<MetricReport>(&body)?.version;
-                (body, Release::Report(version))
+                let report: MetricReport = parse_body(&body)?;
+                self.check_metrics(&report).await?;
+                let release =
+                    if report.has_cohort_statistics() { Release::None } else { Release::Evaluation(report.version) };
+                (encode_body(&report), release)
             }
             Route::Fit => {
                 let report = parse_body(&body)?;
@@ -155,14 +157,16 @@ impl Broker {
             .into())
     }
 
-    /// Parsing may change the last bit of a mean, so the text is compared.
-    async fn check_metrics(&self, body: &[u8]) -> Result<()> {
-        let is_body = |report: &MetricReport| encode_body(report) == body;
-        if self.is_charged(|state| state.charged_reports.iter().any(is_body)).await? {
+    async fn check_metrics(&self, report: &MetricReport) -> Result<()> {
+        let is_paid = |state: &BudgetState| {
+            state.charged_reports.contains(report)
+                || (report.has_cohort_statistics() && state.charged_statistics.covers_report(report))
+        };
+        if self.is_charged(is_paid).await? {
             return Ok(());
         }
         self.check_exact_release("exact metrics")?;
-        self.check_logged(|entry| find_sent_report(entry).is_some_and(|logged| is_body(&logged.report))).await
+        self.check_logged(|entry| find_sent_report(entry).is_some_and(|logged| logged.report == *report)).await
     }
 
     async fn check_fit(&self, report: &FitReport) -> Result<()> {

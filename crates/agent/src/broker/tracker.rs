@@ -63,7 +63,7 @@ impl Activity {
 struct Position {
     ancestry: Option<Ancestry>,
     synced_version: Option<Version>,
-    /// The version of the latest step or report.
+    /// The version of the latest step or evaluation.
     released_version: Option<Version>,
     undecided_ids: BTreeSet<SubmissionId>,
     last_decided_id: Option<SubmissionId>,
@@ -119,7 +119,9 @@ impl RoundTracker {
     pub fn observe_request(&self, request: &ProgramRequest, release: &Release) {
         match release {
             Release::Submission(manifest) => self.observe_step(manifest.base_version, Some(manifest.compute_id())),
-            Release::Report(version) => self.position.send_modify(|it| _ = it.released_version.get_or_insert(*version)),
+            Release::Evaluation(version) => {
+                self.position.send_modify(|it| _ = it.released_version.get_or_insert(*version))
+            }
             _ => {}
         }
         let mut parameters = request.uri.query().unwrap_or_default().split('&');

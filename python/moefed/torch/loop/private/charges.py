@@ -5,6 +5,7 @@ a restart deletes. So a restarted site behaves the same, however far its passes 
 """
 
 import json
+import os
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
@@ -36,7 +37,9 @@ class RoundCharges:
         """The charged step."""
         self.evaluation_entries: dict[int, dict[str, Any]] = {}
         """By version, the entries of `EvaluationInputs`, including the held ones."""
-        self._failures_path = session.client.state_directory / "failed-passes.json"
+        # The hospital has approved each new package, so its failures are counted from zero.
+        suffix = f"-{package_hash[:12]}" if (package_hash := os.environ.get("MOEFED_PACKAGE_HASH")) else ""
+        self._failures_path = session.client.state_directory / f"failed-passes{suffix}.json"
         self._failure_entries = read_record(self._failures_path, FAILURES_FORMAT_VERSION).get("entries", {})
         if self._is_differential and self._round_info.feature_level >= 3:
             self._require_witness()
