@@ -17,19 +17,21 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use moefed_client::broker::RELEASE;
+use moefed_platform::file_system::get_parent_directory;
 use moefed_platform::process::run_blocking;
 use moefed_platform::{FileSystem, OsFileSystem};
 use moefed_protocol::Hash;
 use moefed_protocol::agent_config::{AgentConfig, BrokerConfig};
 use moefed_protocol::config::{ConnectionConfig, SiteConfig, Token};
 use moefed_protocol::privacy::{PrivacyConfig, PrivacyMode};
+use rustix::fs::{CWD, Mode, OFlags};
 use tokio::net::UnixListener;
 use tokio::sync::watch;
 use tokio::time::{sleep, sleep_until};
 
 use crate::broker::{Activity, Broker};
 use crate::environment::Environment;
-use crate::files::{LOCK_INTERVAL, is_acquired, measure_directory_bytes, open_lock_file, remove_directory};
+use crate::files::{LOCK_INTERVAL, is_acquired, measure_directory_bytes, remove_directory};
 use crate::output::Output;
 use crate::sandbox::Sandbox;
 use crate::study::{ApprovedPackage, Study};
@@ -74,6 +76,7 @@ impl<'a> Program<'a> {
         OsFileSystem.create_directory(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
         let program = Self { study, approved, directory, environment };
         let _lock = program.wait_for_previous_sandbox().await?;
+        program.remove_foreign_state().await?;
         let (package, path) = (approved.package.clone(), program.directory.join("package"));
         remove_directory(&path).await?;
         run_blocking(move || package.extract(&path)).await?;
@@ -84,16 +87,35 @@ impl<'a> Program<'a> {
         self.directory.join("output.log")
     }
 
-    /// Replaces the lock file, because a synthetic run must not find anything that a run on the data set wrote.
+    /// The lock is on a new FIFO, in which a program can store nothing, and leave nothing for a later synthetic run.
     async fn wait_for_previous_sandbox(&self) -> Result<File> {
         let path = self.directory.join("lock");
-        let previous_lock = open_lock_file(&path)?;
-        while !is_acquired(previous_lock.try_lock())? {
-            sleep(LOCK_INTERVAL).await;
+        let open_lock = || rustix::fs::open(&path, OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()).map(File::from);
+        if path.exists() {
+            let previous_lock = open_lock().with_context(|| format!("cannot open {}", path.display()))?;
+            while !is_acquired(previous_lock.try_lock())? {
+                sleep(LOCK_INTERVAL).await;
+            }
+            fs::remove_file(&path)?;
         }
-        fs::remove_file(&path)?;
-        let lock = open_lock_file(&path)?;
+        rustix::fs::mkfifoat(CWD, &path, Mode::RUSR).with_context(|| format!("cannot create {}", path.display()))?;
+        let lock = open_lock()?;
         Ok(lock.try_lock().map(|()| lock)?)
+    }
+
+    /// What a program stored must not reach one that is approved for another data set, or for a later study of this name.
+    async fn remove_foreign_state(&self) -> Result<()> {
+        let path = self.directory.join("state-owner");
+        let owner = format!("{}\n{}\n", self.approved.study_identity, self.approved.package.get_spec().dataset);
+        if path.try_exists()? && fs::read(&path)? == owner.as_bytes() {
+            return Ok(());
+        }
+        remove_directory(&self.directory.join("state")).await?;
+        Ok(run_blocking(move || {
+            OsFileSystem.sync_directory(get_parent_directory(&path))?;
+            OsFileSystem.write_file_atomically(&path, owner.as_bytes())
+        })
+        .await?)
     }
 
     pub async fn run_on_synthetic_patients(

@@ -64,18 +64,17 @@ pub(crate) enum SupervisorEnd {
 pub(crate) struct Supervisor<'a> {
     study: &'a Study,
     approved: &'a ApprovedPackage,
-    /// That of the program that runs on the data set, if one does.
-    running_activity: parking_lot::Mutex<Option<watch::Receiver<Activity>>>,
+    /// How long the program may need to deliver the step that it has begun. It falls only when an end may be reported.
+    drain_timeout: parking_lot::Mutex<Duration>,
 }
 
 impl<'a> Supervisor<'a> {
     pub fn new(study: &'a Study, approved: &'a ApprovedPackage) -> Self {
-        Self { study, approved, running_activity: Default::default() }
+        Self { study, approved, drain_timeout: Default::default() }
     }
 
-    /// Returns how long the program may need to deliver the step that it has begun.
     pub fn get_drain_timeout(&self) -> Duration {
-        self.running_activity.lock().as_ref().map_or(Duration::ZERO, |activity| activity.borrow().clock.duration)
+        *self.drain_timeout.lock()
     }
 
     fn set_state(&self, state: AgentState) {
@@ -181,6 +180,7 @@ impl<'a> Supervisor<'a> {
             self.wait_while_exited(progress.exit.take().filter(|_| !is_local_run)).await;
             let first_clock = RoundClock::new(&self.fetch_round().await);
             let activity = watch::Sender::new(Activity::new(first_clock));
+            *self.drain_timeout.lock() = first_clock.duration;
             let result = self.run_program(program, dataset, &activity).await;
             let Activity { clock, step_count, .. } = *activity.borrow();
             match result {
@@ -197,6 +197,7 @@ impl<'a> Supervisor<'a> {
             if is_differential {
                 sleep_until(clock.get_next_deadline(Instant::now())).await;
             }
+            *self.drain_timeout.lock() = Duration::ZERO;
             if result.is_err() {
                 self.set_state(AgentState::Failed);
                 // A finished study gets one more run, which can deliver its last results.
@@ -231,10 +232,10 @@ impl<'a> Supervisor<'a> {
     ) -> Result<ProgramEnd> {
         let mut output = Output::open(program.get_log_path(), self.study.kit.options.is_local_run)?;
         let mut changes = activity.subscribe();
-        *self.running_activity.lock() = Some(changes.clone());
         let report_steps = async {
             let mut reported_count = 0;
             while let Ok(step) = changes.wait_for(|it| it.step_count > reported_count).await.map(|it| *it) {
+                *self.drain_timeout.lock() = step.clock.duration;
                 self.set_state(if step.is_withheld { AgentState::Withheld } else { AgentState::Ready });
                 reported_count = step.step_count;
             }
@@ -243,7 +244,6 @@ impl<'a> Supervisor<'a> {
             result = program.run_on_dataset(dataset, activity.clone(), &mut output) => result,
             () = report_steps => unreachable!("the caller holds a sender"),
         };
-        *self.running_activity.lock() = None;
         if let Err(error) = &result {
             let (logs, hash) =
                 (FailureLogs::new(&self.study.config, Arc::new(OsFileSystem)), self.approved.package.get_hash());

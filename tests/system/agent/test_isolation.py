@@ -27,6 +27,7 @@ result = {{
         str(path) for path in [dataset, pathlib.Path.cwd(), pathlib.Path(sys.prefix)]
         if is_possible((path / "new-file").touch)
     ],
+    "is_input_writable": is_possible(lambda: os.write(0, b"record")),
     "is_connected": is_possible(lambda: socket.create_connection(("127.0.0.1", {port}), 5)),
     "visible_secrets": [secret for secret in {secrets!r} if secret in "".join(texts)],
     "state_files": os.listdir("/state"),
@@ -107,6 +108,7 @@ def test_program_sees_only_its_dataset_and_a_synthetic_run_sees_no_earlier_state
     # A package that has a whole token is not published.
     arguments["secrets"] = [token[-24:], "secret-of-the-agent"]
     expected = {"visible_paths": [], "writable_paths": [], "is_connected": False, "visible_secrets": []}
+    expected["is_input_writable"] = False
 
     result = run_probe(agent, FILE_PROBE.format(**arguments, fails_synthetic_run=False))
     assert result == expected | {"state_files": [], "is_synthetic": False}

@@ -125,13 +125,16 @@ def test_differential_site_reports_a_failure_at_the_deadline_and_not_before():
 import json, os, pathlib
 assert json.loads(pathlib.Path(os.environ["MOEFED_DATASET"], "patients.json").read_text())["is_synthetic"]
 """
-    agent = start_approved_agent(cluster, write_package(program))
+    agent = start_approved_agent(cluster, package_directory := write_package(program))
     agent.wait_until(lambda: "the program ended with" in agent.log_path.read_text())
-    time.sleep(3)
+    # The agent would follow this package at once if it knew no program to be running.
+    publish_package(cluster, write_package(""))
+    time.sleep(4)
     assert get_site_states(cluster)["s0"] == "ready"
     assert agent.log_path.read_text().count("the program ended with") == 1
 
     agent.kill_process()
+    publish_package(cluster, package_directory)
     cluster.request_json("settings", "set", "--round-duration", "2s")
     cluster.request_json("round", "pause")
     cluster.request_json("round", "resume")
@@ -151,7 +154,16 @@ def test_completed_program_does_not_run_again(cluster):
     agent.kill_process()
     agent.start_process().wait_until(lambda: agent.log_path.read_text().count("starting package") == 2)
     time.sleep(3)
-    assert len(list(agent.get_study_directory().glob("state/run-*"))) == 1
+    [first_run] = agent.get_study_directory().glob("state/run-*")
+
+    # A package for another data set does not inherit the state.
+    specification_path = write_package(program) / "study.toml"
+    specification_path.write_text(specification_path.read_text().replace('"notes"', '"images"'))
+    agent.kit.write_text(agent.kit.read_text() + f'images = "{agent.dataset}"\n')
+    agent.approve_package(publish_package(cluster, specification_path.parent))
+    agent.wait_until(lambda: agent.log_path.read_text().count("exited successfully") == 2)
+    [second_run] = agent.get_study_directory().glob("state/run-*")
+    assert second_run != first_run
 
 
 def test_program_that_stores_too_much_is_stopped(cluster):
