@@ -198,7 +198,10 @@ impl Study {
         loop {
             sleep(LOCAL_CHECK_INTERVAL).await;
             let offer = self.get_offer();
-            let current = offer.current.as_ref().filter(|it| it.hash == hash && offer.study == approved.study_identity);
+            if offer.study != approved.study_identity {
+                return tracing::info!("study {} has replaced the approved one", offer.study);
+            }
+            let current = offer.current.as_ref().filter(|current| current.hash == hash);
             let signatures = current.map_or(&approved.signatures, |current| &current.signatures);
             let max_epsilon = self.find_max_epsilon(&approved.study_identity, &approved.package, signatures).await;
             if max_epsilon.ok().flatten() != Some(approved.max_epsilon) {

@@ -24,7 +24,7 @@ pub use admin::{
     Admin, AuditReport, BackupDamage, BackupDirectory, BackupOutcome, ClusterSpec, ExpertShares, KnownAccounts,
     Predecessor, SiteShare, StudySpec, list_assigned_tokens,
 };
-pub use connection::create_transport;
+pub use connection::{create_transport, decode_body};
 pub use enrolment::register_token;
 pub use error::{ClientError, Result};
 pub use options::{ClientOptions, Event, Observer, STUDY_VARIABLE};

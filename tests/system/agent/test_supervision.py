@@ -1,6 +1,7 @@
 """What an agent runs, when it stops it, and what it reports."""
 
 import json
+import signal
 import time
 
 from safetensors.numpy import load_file
@@ -197,6 +198,32 @@ def test_agent_runs_each_study_that_the_site_is_in(cluster):
     cluster.request_json("round", "close", "--study", "sepsis")
     assert cluster.export_model(1, "--study", "sepsis")["experts.0.w"][0] == 0.25
     assert cluster.export_model(cluster.close_round())["experts.0.w"][0] == 0.125
+
+
+def test_program_does_not_join_a_later_study_of_the_same_name(cluster):
+    options = "--study", "sepsis"
+    wait = """
+import time
+while not (dataset["is_synthetic"] or pathlib.Path(os.environ["MOEFED_DATASET"], "release").exists()):
+    pathlib.Path("/state/loading").touch()
+    time.sleep(0.05)
+"""
+    package_directory = write_package(format_numpy_program(preamble=wait))
+    cluster.request_json("study", "create", "sepsis", "--model", "model.safetensors")
+    agent = Agent(cluster, 0).approve_package(publish_package(cluster, package_directory, *options), *options)
+    agent.start_process().wait_until((agent.get_study_directory("sepsis") / "state" / "loading").exists)
+
+    # The paused agent learns of the new study at the same time as its program asks for a round.
+    agent.process.send_signal(signal.SIGSTOP)
+    cluster.request_json("study", "finish", *options)
+    cluster.request_json("study", "delete", "sepsis", "--without-backup")
+    cluster.request_json("study", "create", "sepsis", "--model", "model.safetensors")
+    publish_package(cluster, package_directory, *options)
+    (agent.dataset / "release").touch()
+    agent.process.send_signal(signal.SIGCONT)
+    agent.wait_for_state("awaiting_approval", *options)
+    wait_until(lambda: not list_sandbox_processes())
+    assert agent.list_receipts(*options) == []
 
 
 def test_run_trains_a_package_through_agents(cluster):

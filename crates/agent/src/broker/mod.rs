@@ -17,20 +17,21 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use bytes::Bytes;
 use http::{Response, Uri};
-use moefed_client::ClientError;
 use moefed_client::broker::{
     AgentReceipts, Opening, RequestEvent, RequestHead, list_headers, read_frame, read_message, write_frame,
     write_message,
 };
+use moefed_client::{ClientError, decode_body};
 use moefed_package::Approvals;
 use moefed_platform::process::run_blocking;
 use moefed_platform::{OsFileSystem, TransferProgress, TransportError};
 use moefed_protocol::api::SubmissionState;
 use moefed_protocol::config::SiteConfig;
-use moefed_protocol::study::{DEFAULT_STUDY_NAME, parse_study_path};
+use moefed_protocol::package::parse_study_identity;
+use moefed_protocol::study::{DEFAULT_STUDY_NAME, format_study_id, parse_study_path};
 use moefed_protocol::{ApiError, ErrorCode, Hash, Receipt};
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -59,6 +60,8 @@ pub(crate) struct Broker {
     config: Arc<SiteConfig>,
     approvals: Approvals,
     study_identity: String,
+    /// The `cluster_id` of a manifest, which no other study accepts.
+    study_id: String,
     package_hash: Hash,
     is_synthetic: bool,
     budget: ProgramBudget,
@@ -93,15 +96,17 @@ impl Broker {
         activity: watch::Sender<Activity>,
     ) -> Result<Self> {
         let (package_hash, is_synthetic) = (approved.package.get_hash(), synthetic_directory.is_some());
+        let (_, root_id) = parse_study_identity(&approved.study_identity).context("the study's identity is invalid")?;
         Ok(Self {
             config: study.config.clone(),
             approvals: study.approvals.clone(),
             study_identity: approved.study_identity.clone(),
+            study_id: format_study_id(&study.config.cluster_id, study.config.study.as_deref(), root_id),
             package_hash,
             is_synthetic,
             budget: ProgramBudget::new(study, approved.max_epsilon, synthetic_directory),
             upstream: Upstream::new(study)?,
-            tracker: RoundTracker::new(package_hash, is_synthetic, activity),
+            tracker: RoundTracker::new(root_id, package_hash, is_synthetic, activity),
             receipts: Arc::new(Mutex::new(AgentReceipts::new(&study.config, Arc::new(OsFileSystem)))),
         })
     }
@@ -193,14 +198,17 @@ impl Broker {
             None => self.upstream.send_request(&request, progress).await?,
         };
         if matches!(request.route, Route::Begin | Route::SubmissionState(_))
-            && let Ok(SubmissionState::Decided { receipt, .. }) = serde_json::from_slice(response.body())
+            && let Ok(SubmissionState::Decided { receipt, .. }) = decode_body(response.body())
         {
             self.record_receipt(receipt).await;
         }
-        if !self.tracker.observe_response(request.route, &response) {
-            return std::future::pending().await;
+        match self.tracker.observe_response(request.route, &response) {
+            Ok(true) => Ok(response),
+            Ok(false) => std::future::pending().await,
+            Err(cause) => {
+                Err(TransportError::Interrupted(format!("the site's agent cannot read the response: {cause}")))
+            }
         }
-        Ok(response)
     }
 
     async fn record_receipt(&self, receipt: Receipt) {

@@ -116,6 +116,9 @@ impl Broker {
     }
 
     async fn admit_manifest(&self, mut manifest: Manifest) -> Result<Manifest> {
+        if (&manifest.cluster_id, &manifest.site) != (&self.study_id, &self.config.site) {
+            return Err(create_refusal("the manifest is of another study or site").into());
+        }
         let id = manifest.compute_id();
         let is_charged = self.is_charged(|state| state.charged_submissions.contains(&id)).await?;
         if !is_charged || manifest.get_noise().is_none() {

@@ -1,15 +1,17 @@
 //! Follows a program's rounds by its requests, and decides when it can be stopped.
 //!
 //! Invariant: a program never receives the version of a round that has another package, so it is never charged for a
-//! step that the cluster would refuse for that reason. It may first deliver the step of its own round.
+//! step that the cluster would refuse for that reason. It may first deliver the step of its own round. It
+//! receives no round at all of a later study with the same name.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
 use http::Response;
+use moefed_client::decode_body;
 use moefed_protocol::api::RoundInfo;
-use moefed_protocol::{Ancestry, Hash, SubmissionId, Version};
+use moefed_protocol::{Ancestry, Hash, SubmissionId, TimelineId, Version};
 use serde::Deserialize;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -79,6 +81,7 @@ struct VersionSummary {
 }
 
 pub(super) struct RoundTracker {
+    study_root_id: TimelineId,
     package_hash: Hash,
     is_synthetic: bool,
     activity: watch::Sender<Activity>,
@@ -86,8 +89,13 @@ pub(super) struct RoundTracker {
 }
 
 impl RoundTracker {
-    pub fn new(package_hash: Hash, is_synthetic: bool, activity: watch::Sender<Activity>) -> Self {
-        Self { package_hash, is_synthetic, activity, position: Default::default() }
+    pub fn new(
+        study_root_id: TimelineId,
+        package_hash: Hash,
+        is_synthetic: bool,
+        activity: watch::Sender<Activity>,
+    ) -> Self {
+        Self { study_root_id, package_hash, is_synthetic, activity, position: Default::default() }
     }
 
     /// A synthetic run ends when its next round begins, so that the code after its submission has run too.
@@ -132,24 +140,21 @@ impl RoundTracker {
         }
     }
 
-    /// Returns whether the program may receive `response`.
-    pub fn observe_response(&self, route: Route, response: &Response<Bytes>) -> bool {
-        let body = response.body();
-        match route {
-            _ if !response.status().is_success() => {}
-            Route::Round => {
-                return serde_json::from_slice(body).ok().is_none_or(|round| self.observe_round(&round, None));
-            }
+    /// Returns whether the program may receive `response`, or why that is unreadable.
+    pub fn observe_response(&self, route: Route, response: &Response<Bytes>) -> Result<bool, String> {
+        Ok(match route {
+            _ if !response.status().is_success() => true,
+            Route::Round => self.observe_round(&decode_body(response.body())?, None),
             Route::LatestVersion => {
-                let summary = serde_json::from_slice(body);
-                return summary
-                    .ok()
-                    .is_none_or(|VersionSummary { version, round }| self.observe_round(&round, Some(version)));
+                let VersionSummary { version, round } = decode_body(response.body())?;
+                self.observe_round(&round, Some(version))
             }
-            Route::Weights => self.activity.send_modify(|activity| activity.downloaded_at = Instant::now()),
-            _ => {}
-        }
-        true
+            Route::Weights => {
+                self.activity.send_modify(|activity| activity.downloaded_at = Instant::now());
+                true
+            }
+            _ => true,
+        })
     }
 
     pub fn get_ancestry(&self) -> Option<Ancestry> {
@@ -167,6 +172,10 @@ impl RoundTracker {
 
     /// `synced_version` is that of a manifest.
     fn observe_round(&self, round: &RoundInfo, synced_version: Option<Version>) -> bool {
+        if round.get_ancestry().get_root().id != self.study_root_id {
+            self.position.send_modify(|position| *position = Position { is_replaced: true, ..Position::default() });
+            return false;
+        }
         self.activity.send_modify(|activity| activity.clock = RoundClock::new(round));
         let mut is_delivered = true;
         self.position.send_modify(|position| {

@@ -36,6 +36,7 @@ use tokio::time::Instant;
 
 use self::endpoints::{EndpointIndex, Endpoints};
 use self::node_refresh::ClusterInfoWriter;
+pub use self::request::decode_body;
 pub(crate) use self::request::{Request, build_path, parse_json, parse_response};
 pub(crate) use crate::transfer::Direction;
 use crate::transfer::link_estimate::LinkEstimate;

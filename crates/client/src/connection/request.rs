@@ -95,12 +95,15 @@ pub(crate) fn build_path<const COUNT: usize>(path: &str, parameters: [Option<Str
 }
 
 /// Also accepts a MessagePack map, with which a node may answer a request that asks for it.
-pub(crate) fn parse_json<T: DeserializeOwned>(request: &Request, body: &[u8]) -> Result<T> {
-    let result = match body.first() {
+pub fn decode_body<T: DeserializeOwned>(body: &[u8]) -> Result<T, String> {
+    match body.first() {
         Some(0x80..=0x8f | 0xde) => moefed_record::decode_message(body).map_err(|error| error.to_string()),
         _ => serde_json::from_slice(body).map_err(|error| error.to_string()),
-    };
-    result.map_err(|error| ClientError::InvalidResponse(format!("{}: {error}", request.description)))
+    }
+}
+
+pub(crate) fn parse_json<T: DeserializeOwned>(request: &Request, body: &[u8]) -> Result<T> {
+    decode_body(body).map_err(|error| ClientError::InvalidResponse(format!("{}: {error}", request.description)))
 }
 
 /// Returns the body of a successful response. An error that is not the API's own comes from a reverse proxy.
