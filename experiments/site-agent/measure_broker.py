@@ -1,4 +1,4 @@
-"""Times a site's sync and submission with and without the agent, alternately, on a local cluster and synthetic deltas."""
+"""Times a site's sync and submission with and without the agent, alternately, with synthetic deltas."""
 
 import argparse
 import json

@@ -20,6 +20,7 @@ mod supervisor;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -27,6 +28,8 @@ use moefed_client::{ClientError, ClientOptions, PackageClient, create_transport,
 use moefed_platform::process::run_blocking;
 use moefed_platform::{FileSystem, Link, LinkShape, OsFileSystem, Transport};
 use moefed_protocol::config::SiteConfig;
+use moefed_protocol::limits::validate_name;
+use moefed_protocol::study::MAX_STUDY_COUNT;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -34,6 +37,7 @@ use crate::files::{is_acquired, open_lock_file};
 use crate::interpreter::Interpreter;
 use crate::known_nodes::KnownNodes;
 use crate::sandbox::Sandbox;
+use crate::study::{Study, StudyEnd};
 
 /// How soon a change of the kit or of an approval applies.
 const LOCAL_CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -137,23 +141,26 @@ async fn supervise_studies(kit: Arc<Kit>) -> Result<()> {
 
     let cluster_config = SiteConfig { study: None, ..kit.config.clone() };
     let list_studies = || async { anyhow::Ok(kit.create_client(&cluster_config)?.list_studies().await?) };
-    let (mut tasks, mut abort_handles) = (JoinSet::new(), BTreeMap::new());
+    let (mut tasks, mut listed_flags) = (JoinSet::new(), BTreeMap::new());
     loop {
         let studies = retry_until_success("list the site's studies", list_studies).await;
-        let mut names = Vec::from_iter(studies.into_iter().map(|study| study.name));
+        let mut names = Vec::from_iter(studies.into_iter().map(|study| study.name).take(MAX_STUDY_COUNT));
+        // A name becomes a path.
+        names.retain(|name| validate_name("study", name).is_ok());
         names.retain(|name| kit.config.study.as_ref().is_none_or(|study| study == name));
-        for (name, handle) in abort_handles.extract_if(.., |name, _| !names.contains(name)) {
-            tracing::info!(study = name, "the site is no longer in the study");
-            tokio::task::AbortHandle::abort(&handle);
+        for name in &names {
+            if !listed_flags.contains_key(name) {
+                let study = Study::new(kit.clone(), name)?;
+                listed_flags.insert(name.clone(), study.is_listed.clone());
+                tasks.spawn(study.follow_packages());
+            }
         }
-        for name in names {
-            let study = study::Study::new(kit.clone(), &name)?;
-            abort_handles.entry(name).or_insert_with(|| tasks.spawn(study.follow_packages()));
-        }
+        listed_flags.iter().for_each(|(name, is_listed)| is_listed.store(names.contains(name), Ordering::Relaxed));
         tokio::select! {
             () = sleep(STUDY_LIST_INTERVAL) => {}
-            Some(result) = tasks.join_next() => if !result.as_ref().is_err_and(|error| error.is_cancelled()) {
-                return result?;
+            Some(end) = tasks.join_next() => match end?? {
+                StudyEnd::Unlisted(name) => _ = listed_flags.remove(&name),
+                StudyEnd::ProgramExited => return Ok(()),
             }
         }
     }

@@ -5,6 +5,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -14,7 +15,6 @@ use moefed_platform::OsFileSystem;
 use moefed_platform::process::run_blocking;
 use moefed_protocol::Hash;
 use moefed_protocol::config::SiteConfig;
-use moefed_protocol::limits::validate_name;
 use moefed_protocol::package::{PackageOffer, PackageSignature, PublishedPackage};
 use moefed_protocol::site_state::{AgentState, LogText};
 use tokio::sync::watch;
@@ -34,9 +34,19 @@ pub(crate) struct Study {
     pub config: Arc<SiteConfig>,
     pub client: PackageClient,
     pub approvals: Approvals,
+    /// Whether the cluster lists the study for this site.
+    pub is_listed: Arc<AtomicBool>,
+    has_supervisor: AtomicBool,
     offer: watch::Sender<Option<PackageOffer>>,
     /// `None` while the study has no package.
     state: watch::Sender<Option<(Hash, AgentState)>>,
+}
+
+pub(crate) enum StudyEnd {
+    /// With the study's name.
+    Unlisted(String),
+    /// Only in a local run.
+    ProgramExited,
 }
 
 pub(crate) struct ApprovedPackage {
@@ -53,12 +63,10 @@ pub(crate) fn describe_error(error: &anyhow::Error) -> LogText {
 
 impl Study {
     pub fn new(kit: Arc<Kit>, name: &str) -> Result<Self> {
-        // The name comes from the cluster, and becomes a path.
-        validate_name("study", name)?;
         let config = Arc::new(SiteConfig { study: Some(name.into()), ..kit.config.clone() });
         let (client, approvals) = (kit.create_client(&config)?, Approvals::new(&config, Arc::new(OsFileSystem)));
-        let (offer, state) = Default::default();
-        Ok(Self { kit, config, client, approvals, offer, state })
+        let (has_supervisor, offer, state) = Default::default();
+        Ok(Self { kit, config, client, approvals, is_listed: Arc::new(true.into()), has_supervisor, offer, state })
     }
 
     pub fn set_state(&self, package_hash: Hash, state: AgentState) {
@@ -66,18 +74,25 @@ impl Study {
         self.state.send_if_modified(|current| std::mem::replace(current, state.clone()) != state);
     }
 
-    /// Returns only in a local run.
-    pub async fn follow_packages(self) -> Result<()> {
+    /// Returns an error only in a local run.
+    pub async fn follow_packages(self) -> Result<StudyEnd> {
         let follow = async {
             self.refresh_offer().await;
             tokio::select! {
-                result = self.run_packages() => result,
+                result = self.run_packages() => result.map(|()| StudyEnd::ProgramExited),
                 never = self.report_states() => match never {},
                 never = self.follow_nodes() => match never {},
                 never = self.install_next_packages() => match never {},
             }
         };
-        follow.instrument(tracing::info_span!("study", name = self.config.get_study())).await
+        let name = self.config.get_study();
+        let follow_while_listed = async {
+            tokio::select! {
+                result = follow => result,
+                () = self.wait_until_unlisted() => Ok(StudyEnd::Unlisted(name.into())),
+            }
+        };
+        follow_while_listed.instrument(tracing::info_span!("study", name)).await
     }
 
     fn get_offer(&self) -> PackageOffer {
@@ -172,13 +187,16 @@ impl Study {
             match approved {
                 Ok(approved) => {
                     let supervisor = Supervisor::new(self, &approved);
-                    tokio::select! {
-                        end = supervisor.supervise_package() => match end? {
-                            SupervisorEnd::Replaced => self.refresh_offer().await,
-                            SupervisorEnd::Exited => return Ok(()),
-                        },
-                        () = self.wait_until_outdated(&approved, &supervisor) => {}
+                    self.has_supervisor.store(true, Ordering::Relaxed);
+                    let end = tokio::select! {
+                        end = supervisor.supervise_package() => end?,
+                        () = self.wait_until_outdated(&approved, &supervisor) => SupervisorEnd::Replaced,
+                    };
+                    if matches!(end, SupervisorEnd::Exited) {
+                        return Ok(());
                     }
+                    self.has_supervisor.store(false, Ordering::Relaxed);
+                    self.refresh_offer().await;
                 }
                 Err(error) => {
                     let state = AgentState::InstallationFailed(describe_error(&error));
@@ -192,26 +210,40 @@ impl Study {
         }
     }
 
-    /// A replaced package's program may finish its round. Its supervisor usually ends before that time has passed.
+    /// Only the hospital stops a program at once. Whatever the cluster changes takes effect between its rounds, because an
+    /// operator who could discard held charges could watch for the time of their release without paying for it.
     async fn wait_until_outdated(&self, approved: &ApprovedPackage, supervisor: &Supervisor<'_>) {
-        let (hash, mut replaced_at) = (approved.package.get_hash(), None);
+        let (hash, mut signatures, mut outdated_at) = (approved.package.get_hash(), approved.signatures.clone(), None);
         loop {
             sleep(LOCAL_CHECK_INTERVAL).await;
-            let offer = self.get_offer();
-            if offer.study != approved.study_identity {
-                return tracing::info!("study {} has replaced the approved one", offer.study);
-            }
-            let current = offer.current.as_ref().filter(|current| current.hash == hash);
-            let signatures = current.map_or(&approved.signatures, |current| &current.signatures);
-            let max_epsilon = self.find_max_epsilon(&approved.study_identity, &approved.package, signatures).await;
-            if max_epsilon.ok().flatten() != Some(approved.max_epsilon) {
+            if !self.has_same_approval(approved, &signatures).await {
                 return tracing::info!("the approval of package {hash} has changed; stopping its program");
             }
-            replaced_at = current.is_none().then(|| replaced_at.unwrap_or_else(Instant::now));
-            if replaced_at.is_some_and(|time| time.elapsed() >= supervisor.get_drain_timeout()) {
-                return tracing::info!("package {hash} is replaced");
+            let offer = self.get_offer();
+            let is_same_study = offer.study == approved.study_identity && self.is_listed.load(Ordering::Relaxed);
+            match offer.current.filter(|current| current.hash == hash && is_same_study && outdated_at.is_none()) {
+                Some(current) if current.signatures == signatures => {}
+                Some(current) if self.has_same_approval(approved, &current.signatures).await => {
+                    signatures = current.signatures;
+                }
+                _ => _ = outdated_at.get_or_insert_with(Instant::now),
+            }
+            if outdated_at.is_some_and(|time| supervisor.drain_program(time.elapsed())) {
+                return tracing::info!("package {hash} is no longer offered with its approval");
             }
         }
+    }
+
+    async fn has_same_approval(&self, approved: &ApprovedPackage, signatures: &[PackageSignature]) -> bool {
+        let max_epsilon = self.find_max_epsilon(&approved.study_identity, &approved.package, signatures).await;
+        max_epsilon.ok().flatten() == Some(approved.max_epsilon)
+    }
+
+    async fn wait_until_unlisted(&self) {
+        while self.is_listed.load(Ordering::Relaxed) || self.has_supervisor.load(Ordering::Relaxed) {
+            sleep(LOCAL_CHECK_INTERVAL).await;
+        }
+        tracing::info!("the site is no longer in the study");
     }
 
     /// Builds the next round's environment during the open round. A failure recurs, and is reported, in that round.

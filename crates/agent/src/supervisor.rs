@@ -8,6 +8,7 @@
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -55,7 +56,7 @@ enum ExitCause {
 }
 
 pub(crate) enum SupervisorEnd {
-    /// The program has seen a round of another package.
+    /// The package, its approval or the study has changed.
     Replaced,
     /// Only in a local run.
     Exited,
@@ -64,17 +65,24 @@ pub(crate) enum SupervisorEnd {
 pub(crate) struct Supervisor<'a> {
     study: &'a Study,
     approved: &'a ApprovedPackage,
-    /// How long the program may need to deliver the step that it has begun. It falls only when an end may be reported.
-    drain_timeout: parking_lot::Mutex<Duration>,
+    /// That of the run on the data set, until its end may be reported.
+    activity: parking_lot::Mutex<Option<watch::Sender<Activity>>>,
+    is_draining: AtomicBool,
 }
 
 impl<'a> Supervisor<'a> {
     pub fn new(study: &'a Study, approved: &'a ApprovedPackage) -> Self {
-        Self { study, approved, drain_timeout: Default::default() }
+        Self { study, approved, activity: Default::default(), is_draining: false.into() }
     }
 
-    pub fn get_drain_timeout(&self) -> Duration {
-        *self.drain_timeout.lock()
+    /// Gives the program no further round. Returns whether it may be stopped, `elapsed` after the first call.
+    pub fn drain_program(&self, elapsed: Duration) -> bool {
+        self.is_draining.store(true, Ordering::Relaxed);
+        self.activity.lock().as_ref().is_none_or(|activity| {
+            activity.send_modify(|activity| activity.is_draining = true);
+            let Activity { is_holding, clock, .. } = *activity.borrow();
+            !is_holding && elapsed >= clock.duration
+        })
     }
 
     fn set_state(&self, state: AgentState) {
@@ -180,7 +188,10 @@ impl<'a> Supervisor<'a> {
             self.wait_while_exited(progress.exit.take().filter(|_| !is_local_run)).await;
             let first_clock = RoundClock::new(&self.fetch_round().await);
             let activity = watch::Sender::new(Activity::new(first_clock));
-            *self.drain_timeout.lock() = first_clock.duration;
+            if self.is_draining.load(Ordering::Relaxed) {
+                return Ok(SupervisorEnd::Replaced);
+            }
+            *self.activity.lock() = Some(activity.clone());
             let result = self.run_program(program, dataset, &activity).await;
             let Activity { clock, step_count, .. } = *activity.borrow();
             match result {
@@ -197,7 +208,7 @@ impl<'a> Supervisor<'a> {
             if is_differential {
                 sleep_until(clock.get_next_deadline(Instant::now())).await;
             }
-            *self.drain_timeout.lock() = Duration::ZERO;
+            *self.activity.lock() = None;
             if result.is_err() {
                 self.set_state(AgentState::Failed);
                 // A finished study gets one more run, which can deliver its last results.
@@ -235,7 +246,6 @@ impl<'a> Supervisor<'a> {
         let report_steps = async {
             let mut reported_count = 0;
             while let Ok(step) = changes.wait_for(|it| it.step_count > reported_count).await.map(|it| *it) {
-                *self.drain_timeout.lock() = step.clock.duration;
                 self.set_state(if step.is_withheld { AgentState::Withheld } else { AgentState::Ready });
                 reported_count = step.step_count;
             }

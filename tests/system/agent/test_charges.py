@@ -1,6 +1,17 @@
 """The patients' budgets, which the agent holds for a package's private loop."""
 
-from system.agent.agents import PRIVATE_LOOP, Agent, create_private_model, publish_package, write_package
+import time
+
+import pytest
+
+from system.agent.agents import (
+    PRIVATE_LOOP,
+    Agent,
+    create_private_model,
+    list_sandbox_processes,
+    publish_package,
+    write_package,
+)
 from system.harness import Cluster
 
 PROGRAM = 'import private_loop\nif __name__ == "__main__":\n    private_loop.train()\n'
@@ -20,6 +31,22 @@ def release_and_pause(charges):
 dataset = json.loads(pathlib.Path(os.environ["MOEFED_DATASET"], "patients.json").read_text())
 if not dataset["is_synthetic"] and not marker.exists():
     RoundCharges.release_charges = release_and_pause
+"""
+HOLDING_PROGRAM = """
+import json, os, pathlib, time
+import moefed
+
+dataset = pathlib.Path(os.environ["MOEFED_DATASET"])
+if not json.loads((dataset / "patients.json").read_text())["is_synthetic"]:
+    with moefed.Site("site.toml") as site:
+        site.sync()
+        site._native_site.hold_charges()
+        pathlib.Path("/state/holding").touch()
+        while not (dataset / "release").exists():
+            site.get_round()
+            time.sleep(0.1)
+        site._native_site.release_charges()
+        time.sleep(1000)
 """
 
 
@@ -67,3 +94,27 @@ with moefed.Site("site.toml") as site:
     agent.start_process().wait_until(lambda: "exited successfully" in agent.log_path.read_text())
     assert 1 < read_privacy_log(agent)["max_epsilon"] <= 1.5
     assert "patients-0" in cluster.run_command("statistics", check=True).stdout
+
+
+@pytest.mark.parametrize("change", ["signature", "package"])
+def test_operator_cannot_stop_a_program_that_holds_charges(change):
+    cluster = Cluster(privacy="differential", settings={"round_duration": "1s"})
+    agent, package_directory = Agent(cluster, 0), write_package(HOLDING_PROGRAM)
+    public_key = cluster.request_json("package", "create-key", "reviewer.key")["public_key"]
+    agent.kit.write_text(agent.kit.read_text() + f'[[reviewers]]\nname = "board"\npublic_key = "{public_key}"\n')
+    study_id = cluster.request_json("package", "show")["study"]
+    options = ["--key=reviewer.key", "--cluster-id", cluster.cluster_id, "--study-id", study_id]
+    cluster.request_json("package", "sign", package_directory, *options, "--output=signature")
+    publish_package(cluster, package_directory, "--signature=signature")
+    agent.start_process().wait_until((agent.get_study_directory() / "state" / "holding").exists)
+
+    process_ids = {process.pid for process in list_sandbox_processes()}
+    if change == "signature":
+        cluster.request_json("package", "sign", package_directory, *options, "--output=lower", "--max-epsilon=2")
+        publish_package(cluster, package_directory, "--signature=lower")
+    else:
+        publish_package(cluster, write_package(""))
+    time.sleep(5)
+    assert {process.pid for process in list_sandbox_processes()} == process_ids
+    (agent.dataset / "release").touch()
+    agent.wait_until(lambda: process_ids.isdisjoint(process.pid for process in list_sandbox_processes()))

@@ -199,6 +199,11 @@ def test_agent_runs_each_study_that_the_site_is_in(cluster):
     assert cluster.export_model(1, "--study", "sepsis")["experts.0.w"][0] == 0.25
     assert cluster.export_model(cluster.close_round())["experts.0.w"][0] == 0.125
 
+    cluster.request_json("study", "finish", "--study", "sepsis")
+    cluster.request_json("study", "delete", "sepsis", "--without-backup")
+    agent.wait_until(lambda: "no longer in the study" in agent.log_path.read_text())
+    agent.wait_for_receipts(2)
+
 
 def test_program_does_not_join_a_later_study_of_the_same_name(cluster):
     options = "--study", "sepsis"

@@ -117,6 +117,7 @@ impl Broker {
             Ok(service) => service,
             Err(error) => return write_reply(&mut stream, Err(error)).await,
         };
+        self.tracker.set_holding(false);
         write_reply(&mut stream, Ok(BudgetReply::Done)).await?;
         stream.read_u8().await.map(drop)
     }
@@ -151,6 +152,7 @@ impl Broker {
             session.has_released_charge = session.has_charge;
             session.held_steps.drain(..).for_each(|(base_version, id)| self.tracker.observe_step(base_version, id));
         }
+        self.tracker.set_holding(session.is_holding);
         // An entry without tokens may be held, and describes nothing that is sent.
         let is_withheld = |entry: &LogEntry| matches!(entry, LogEntry::Submission(step) if step.tokens.0.is_empty());
         entry.into_iter().filter(|entry| !is_withheld(entry)).for_each(|entry| self.budget.remember_entry(entry));

@@ -31,6 +31,7 @@ use moefed_platform::{OsFileSystem, TransferProgress, TransportError};
 use moefed_protocol::api::SubmissionState;
 use moefed_protocol::config::SiteConfig;
 use moefed_protocol::package::parse_study_identity;
+use moefed_protocol::privacy::PrivacyMode;
 use moefed_protocol::study::{DEFAULT_STUDY_NAME, format_study_id, parse_study_path};
 use moefed_protocol::{ApiError, ErrorCode, Hash, Receipt};
 use parking_lot::Mutex;
@@ -97,6 +98,7 @@ impl Broker {
     ) -> Result<Self> {
         let (package_hash, is_synthetic) = (approved.package.get_hash(), synthetic_directory.is_some());
         let (_, root_id) = parse_study_identity(&approved.study_identity).context("the study's identity is invalid")?;
+        let is_differential = !is_synthetic && study.config.privacy.get_mode() == PrivacyMode::Differential;
         Ok(Self {
             config: study.config.clone(),
             approvals: study.approvals.clone(),
@@ -106,7 +108,7 @@ impl Broker {
             is_synthetic,
             budget: ProgramBudget::new(study, approved.max_epsilon, synthetic_directory),
             upstream: Upstream::new(study)?,
-            tracker: RoundTracker::new(root_id, package_hash, is_synthetic, activity),
+            tracker: RoundTracker::new(root_id, package_hash, is_synthetic, is_differential, activity),
             receipts: Arc::new(Mutex::new(AgentReceipts::new(&study.config, Arc::new(OsFileSystem)))),
         })
     }
@@ -177,6 +179,9 @@ impl Broker {
         body: Bytes,
         progress: TransferProgress,
     ) -> Result<Response<Bytes>, TransportError> {
+        if self.tracker.has_seen_other_study() {
+            return std::future::pending().await;
+        }
         let admit = async {
             let mut request = self.parse_request(head, body)?;
             self.admit_request(&mut request).await.map(|release| (request, release))

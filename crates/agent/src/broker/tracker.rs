@@ -2,7 +2,7 @@
 //!
 //! Invariant: a program never receives the version of a round that has another package, so it is never charged for a
 //! step that the cluster would refuse for that reason. It may first deliver the step of its own round. It
-//! receives no round at all of a later study with the same name.
+//! receives no round at all of a later study with the same name. No answer of the cluster stops it during a hold.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -53,11 +53,22 @@ pub(crate) struct Activity {
     /// Whether it sent nothing in the last of them.
     pub is_withheld: bool,
     pub downloaded_at: Instant,
+    /// Whether it holds charges, as it did when it ended.
+    pub is_holding: bool,
+    /// The supervisor sets it to end the program at its next round.
+    pub is_draining: bool,
 }
 
 impl Activity {
     pub fn new(clock: RoundClock) -> Self {
-        Self { clock, step_count: 0, is_withheld: false, downloaded_at: Instant::now() }
+        Self {
+            clock,
+            step_count: 0,
+            is_withheld: false,
+            downloaded_at: Instant::now(),
+            is_holding: false,
+            is_draining: false,
+        }
     }
 }
 
@@ -71,6 +82,7 @@ struct Position {
     last_decided_id: Option<SubmissionId>,
     has_begun_next_round: bool,
     is_replaced: bool,
+    has_seen_other_study: bool,
 }
 
 /// The part of a version's manifest that matters here.
@@ -84,6 +96,8 @@ pub(super) struct RoundTracker {
     study_root_id: TimelineId,
     package_hash: Hash,
     is_synthetic: bool,
+    /// That of the program's own kit.
+    is_differential: bool,
     activity: watch::Sender<Activity>,
     position: watch::Sender<Position>,
 }
@@ -93,18 +107,30 @@ impl RoundTracker {
         study_root_id: TimelineId,
         package_hash: Hash,
         is_synthetic: bool,
+        is_differential: bool,
         activity: watch::Sender<Activity>,
     ) -> Self {
-        Self { study_root_id, package_hash, is_synthetic, activity, position: Default::default() }
+        Self { study_root_id, package_hash, is_synthetic, is_differential, activity, position: Default::default() }
     }
 
     /// A synthetic run ends when its next round begins, so that the code after its submission has run too.
     pub async fn wait_for_end(&self) -> ProgramEnd {
         let is_complete = |position: &Position| self.is_synthetic && position.has_begun_next_round;
-        let has_ended = |it: &Position| is_complete(it) || (it.is_replaced && it.undecided_ids.is_empty());
+        let is_idle = |position: &Position| {
+            (position.undecided_ids.is_empty() || position.has_seen_other_study) && !self.activity.borrow().is_holding
+        };
+        let has_ended = |position: &Position| is_complete(position) || (position.is_replaced && is_idle(position));
         let mut positions = self.position.subscribe();
         let position = positions.wait_for(has_ended).await.expect("the tracker holds the sender");
         if is_complete(&position) { ProgramEnd::Completed } else { ProgramEnd::Replaced }
+    }
+
+    pub fn set_holding(&self, is_holding: bool) {
+        self.position.send_modify(|_| self.activity.send_modify(|activity| activity.is_holding = is_holding));
+    }
+
+    pub fn has_seen_other_study(&self) -> bool {
+        self.position.borrow().has_seen_other_study
     }
 
     /// `id` is `None` for a withheld step.
@@ -173,15 +199,18 @@ impl RoundTracker {
     /// `synced_version` is that of a manifest.
     fn observe_round(&self, round: &RoundInfo, synced_version: Option<Version>) -> bool {
         if round.get_ancestry().get_root().id != self.study_root_id {
-            self.position.send_modify(|position| *position = Position { is_replaced: true, ..Position::default() });
+            self.position.send_modify(|position| (position.is_replaced, position.has_seen_other_study) = (true, true));
             return false;
         }
         self.activity.send_modify(|activity| activity.clock = RoundClock::new(round));
-        let mut is_delivered = true;
+        let is_draining = self.activity.borrow().is_draining;
+        let (is_own_round, mut is_delivered) = (round.package_hash == Some(self.package_hash), true);
         self.position.send_modify(|position| {
-            let is_earlier_step = position.synced_version.is_some_and(|base| base.get_next() < round.open_round);
+            // The cluster accepts such a step from a replaced package.
+            let has_valid_step =
+                position.synced_version.is_some_and(|base| base.get_next() < round.open_round || self.is_differential);
             is_delivered =
-                round.package_hash == Some(self.package_hash) || (is_earlier_step && synced_version.is_none());
+                if synced_version.is_some() { is_own_round && !is_draining } else { is_own_round || has_valid_step };
             position.is_replaced |= !is_delivered;
             position.ancestry = Some(round.get_ancestry());
             position.synced_version = synced_version.filter(|_| is_delivered).or(position.synced_version);
