@@ -106,6 +106,8 @@ pub(crate) async fn open_site(config: SiteConfig, options: ClientOptions, broker
     let budget = Arc::new(BrokeredBudget::open(socket.clone()).await?);
     let transport = Arc::new(BrokeredTransport { socket_path: socket });
     let site = Site::open_with_budget(config, options, Arc::new(OsFileSystem), transport, budget).await?;
+    // This may open the site again, without its declaration.
+    let site = site.join_current_study().await?;
     site.declare_package(Some(package_hash));
     Ok(site)
 }

@@ -100,7 +100,7 @@ impl Site {
         select_study(&mut config.study, study)?;
         let options = ClientOptions { max_uplink_mbps: link_shape.uplink_mbps, ..options };
         if let Some(broker) = config.agent.broker.clone() {
-            return crate::broker::open_site(config, options, broker).await?.join_current_study().await;
+            return crate::broker::open_site(config, options, broker).await;
         }
         let transport = create_transport(&config.connection, Some(Link::new(link_shape)))?;
         Self::open(config, options, Arc::new(OsFileSystem), transport).await?.join_current_study().await
