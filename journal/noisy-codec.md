@@ -62,7 +62,7 @@ the first touch of the sums' pages. Without the codec's share the node would sti
 
 ## Accuracy
 
-[docs/quantization-quality.md](../docs/quantization-quality.md#private-training) has the paired campaigns. The upload's error has a fifth of the noise's variance, so a
+[docs/quantization-quality.md](../experiments/quantization_quality/README.md#private-training) has the paired campaigns. The upload's error has a fifth of the noise's variance, so a
 submission's RMS is 1.10 times its declared deviation. The outlier rule allows 30 times. No delta is rounded up to `max_abs_delta`. Epsilon does not change, because the rounding follows the noise.
 
 The model of three layers loses 0.42 ± 0.13 points on text with coarse uploads, which exceeds the limit of 0.3. Six seeds each:

@@ -94,5 +94,5 @@ All of this ran on one physical machine, with Debian 12.
 |---|---|
 | The operator guide's commands of release 0.1.0, `deploy/moefed.service`, `deploy/nginx.conf`, `deploy/prometheus.yml` | The package, on six nodes and a workstation, each with its own systemd, root file system and network namespace. |
 | `deploy/Containerfile` | Built with buildah, and run as one node of that cluster with chroot isolation. Local Debian images stood in for its two base images. It has not been run with Docker, and no volume has been kept across containers. |
-| A rolling upgrade | With the package, between two builds of 0.1.0. From 0.1.0 to this release, by the [upgrade test](../docs/upgrading.md#upgrade-a-cluster). |
+| A rolling upgrade | With the package, between two builds of 0.1.0. From 0.1.0 to this release, by the [upgrade test](../docs/upgrading.md). |
 | The package, and `cargo install` from a local git URL | Each ran `moefed demo` outside the checkout. |

@@ -4,7 +4,7 @@
 
 Quantized transfers take a sixth of the bytes, but the only evidence on quality came from a simulated merge of small models. The
 product's quantizer also differs from that study's: it rescales each step and clamps the copy's precision. A default needed paired runs
-through real nodes. [The manual](../docs/quantization-quality.md) has their method and tables.
+through real nodes. [The manual](../experiments/quantization_quality/README.md) has their method and tables.
 
 ## Designing runs that could fail
 

@@ -323,7 +323,7 @@ commit b0fc0a3. Nothing was lost, and every version equalled its recomputation.
 
 | 16 nodes of 8 cores | Round 1, empty caches | Round 2, a node destroyed |
 |---|---|---|
-| p99 [overhead](../docs/simulation.md#report), of 900 s | 19.5 s | 21.4 s (target: 10 s) |
+| p99 [overhead](../crates/simulator/README.md#report), of 900 s | 19.5 s | 21.4 s (target: 10 s) |
 | On time, of 380 | 380 | 250; the others were deferred |
 | Close to publish | 2.6 s | 8.7 s |
 | Largest data directory, with `retained_rounds = 1` | 12.6 GB | 22.6 GB |
@@ -336,7 +336,7 @@ A node's memory peaked at 5.1 GB, and the one that was sampled had 4.3 cores bus
 Experts of 1 MB in 22.5 s rounds load the links like the full size. Each figure is the worst of three verified runs at commit 680bf2a, quantized,
 with 400 sites unless stated. The floor is the largest overhead that the nodes' measured links alone would cause from round 2, without round trips.
 
-| [Workload](../docs/simulation.md#built-in-workloads) | Nodes x cores | p99 overhead: round 1 | From round 2 | Target | Floor | On time, round 1 included |
+| [Workload](../crates/simulator/README.md#built-in-workloads) | Nodes x cores | p99 overhead: round 1 | From round 2 | Target | Floor | On time, round 1 included |
 |---|---|---|---|---|---|---|
 | `meridale` | 12 x 4 | 1.85 s | 1.34 s | 0.75 s | 0.00 s | 100% |
 | | 12 x 8 | 1.37 s | 0.86 s | 0.75 s | 0.04 s | 100% |

@@ -18,7 +18,7 @@ The ledger already knows the length of every blob, so none of this needed a meas
 
 ## The design
 
-[docs/storage-and-network.md](../docs/storage-and-network.md#disk-space) has the rules, and `crates/ledger/src/storage` the code. The
+[docs/storage-and-network.md](../docs/history.md#full-disks) has the rules, and `crates/ledger/src/storage` the code. The
 leader proposes two facts: each node's storage, and which uploads have stalled. Everything else is a function of the state.
 
 | Decision | Alternative, and why it lost |

@@ -1,4 +1,4 @@
-"""A decoder that follows docs/encodings.md, for the methods that a quantized transfer uses. Values are f32 bits."""
+"""A decoder of crates/codec/README.md, for the methods that a quantized transfer uses. Values are f32 bits."""
 
 import io
 import math

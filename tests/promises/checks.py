@@ -20,7 +20,7 @@ from .observer import ALARM_METRICS
 DEFAULT_POLICY = {"gate_weighting": "per_row", "site_token_cap": None}
 MANIFEST_KEYS = {"base_version", "chunks", "cluster_id", "encoding", "nonce", "site", "tokens"}
 OPTIONAL_MANIFEST_KEYS = {"unused_tensors", "privacy", "training_config_hash", "package_hash"}
-# An encoded stripe exceeds its f32 size by at most this header (docs/encodings.md).
+# An encoded stripe exceeds its f32 size by at most this header (crates/codec/README.md).
 STRIPE_HEADER_BYTES = 10
 # A small expert is split further than `stripe_bytes` requires.
 SMALL_EXPERT_MAX_STRIPE_COUNT = 8

@@ -84,7 +84,7 @@ TRAINING_LAYOUT = Layout(row_count=50, column_count=101, stripe_bytes=1 << 16, h
 
 
 def create_quantizable_delta(generator, name, shape):
-    """Return values that the rule of docs/encodings.md rounds to multiples of QUANTIZATION_STEP, in any block.
+    """Return values that the rule of crates/codec/README.md rounds to multiples of QUANTIZATION_STEP, in any block.
 
     Adjacent levels have magnitudes that add up to 4, so a block's mean magnitude is about two steps. The noise is too
     small to change a bf16 step. Routers get none, because the policy decides which of their rows are rounded.

@@ -176,7 +176,7 @@ def get_figures(contribution):
 
 
 def compute_limits(figures, others):
-    """Return upper bounds of the limits of docs/merge.md, given the figures of the other sites."""
+    """Return upper bounds of the limits of crates/ledger/README.md, given the figures of the other sites."""
     counts = [it["token_count"] for it in others]
     # A count's reference is rounded up to one digit, which at most doubles it.
     scales = dict.fromkeys(OUTLIER_FACTORS, max(1, figures["token_count"] / min(counts)) ** 0.5) | {"token_count": 2}

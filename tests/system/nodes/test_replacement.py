@@ -12,7 +12,7 @@ CATCH_UP_TEXT = "the ledger has caught up"
 
 
 def test_node_that_crashes_after_each_catch_up_is_replaced():
-    """Regression: a node that crashes soon after each catch-up is never replaced (docs/consensus.md).
+    """Regression: a node that crashes soon after each catch-up is never replaced (crates/consensus/README.md).
 
     For 30 s, one node of five is killed 0.5 s after each catch-up, as for lack of memory, and restarted 2 s later, as
     by moefed's unit.

@@ -57,7 +57,7 @@ def test_node_whose_large_writes_fail_is_replaced():
 
 
 def test_moves_do_not_repeat_onto_node_with_fsync_errors():
-    """Regression: moves begin repeatedly onto a node that exits on an fsync error at each write (docs/consensus.md).
+    """Regression: moves begin repeatedly onto a node that exits on an fsync error at each write.
 
     On one node of five, `fdatasync` fails with EIO for each file of over 8 KiB in `store/`, and succeeds for the
     ledger. For 30 s, the node is restarted every 2 s, as by moefed's unit.
