@@ -27,7 +27,7 @@ use clap::Parser;
 use moefed_protocol::api::{ClusterInfo, VersionManifest};
 use moefed_protocol::config::NodeResources;
 use moefed_protocol::limits::REPLICA_COUNT;
-use moefed_protocol::{ExpertIndex, FeatureLevel, Hash, StripeIndex, TokenCounts, Version};
+use moefed_protocol::{ExpertIndex, Hash, StripeIndex, TokenCounts, Version};
 use moefed_provision::{LocalCluster, LocalClusterOptions};
 use moefed_simulator::synthetic::build_layout;
 use moefed_simulator::workload::ModelShape;
@@ -61,13 +61,10 @@ struct Options {
     /// Sends the chunks of private steps.
     #[arg(long)]
     private: bool,
-    /// Sends the chunks of a site of release 0.3.1, for a `binary` of that release.
-    #[arg(long)]
-    level_4: bool,
     /// The first round also pays for the first use of the sums' memory.
     #[arg(long, default_value_t = 1, conflicts_with = "discard_segments")]
     rounds: u64,
-    /// The idle time before each upload.
+    /// The time from a sync to the next upload, in which a node preloads its weights at 60 MB/s.
     #[arg(long, default_value_t = 0)]
     training_seconds: u64,
     #[arg(long, default_value_t = 400)]
@@ -79,6 +76,9 @@ struct Options {
     experts_per_site: usize,
     #[arg(long, default_value_t = 40_000_000)]
     expert_bytes: u64,
+    /// Three quarters of it are the router, which is sent losslessly. The default is a quarter of an expert.
+    #[arg(long)]
+    gate_bytes: Option<u64>,
     /// 400 sites at 20 Mbps offer a node 750 MB/s, less their framing. A faster link shows its headroom.
     #[arg(long, default_value_t = 24.0)]
     uplink_mbps: f64,
@@ -314,7 +314,7 @@ async fn run_rounds(
     }
     for round in (1..=options.rounds).map(Version) {
         let tokens = (0..options.sites).map(|_| options.generate_tokens(&mut random)).collect::<Result<Vec<_>>>()?;
-        tokio::time::sleep(Duration::from_secs(options.training_seconds)).await;
+        tokio::time::sleep(Duration::from_secs(options.training_seconds * u64::from(round.0 > 1))).await;
         run.measure_upload(round, &tokens, pid).await?;
         if !options.discard_segments {
             versions.push(run.measure_publication(&versions, tokens, pid).await?);
@@ -332,14 +332,9 @@ fn main() -> Result<()> {
     // The recomputation uses every core, so its threads start before this one is pinned.
     rayon::ThreadPoolBuilder::new().build_global()?;
     let Options { experts: expert_count, expert_bytes, .. } = options;
-    let layout = build_layout(&ModelShape {
-        stripe_bytes: None,
-        expert_count,
-        expert_bytes,
-        gate_bytes: expert_bytes.div_ceil(16) * 4,
-    })?;
-    let feature_level = if options.level_4 { FeatureLevel::V4 } else { FeatureLevel::LATEST };
-    let pool = ChunkPool::generate(layout, options.private, feature_level);
+    let gate_bytes = options.gate_bytes.unwrap_or(expert_bytes.div_ceil(16) * 4);
+    let layout = build_layout(&ModelShape { expert_count, expert_bytes, gate_bytes, stripe_bytes: None })?;
+    let pool = ChunkPool::generate(layout, options.private);
     let directory = TempDir::new_in(&options.peer_directory)?;
     let store_directory = options.store_directory.as_ref().map(TempDir::new_in).transpose()?;
     let cluster = start_cluster(&options, directory.path(), store_directory.as_ref().map(TempDir::path))?;

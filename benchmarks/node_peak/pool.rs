@@ -7,9 +7,7 @@ use bytes::{Buf, Bytes};
 use moefed_codec::{DeltaOptions, WeightQuantizer};
 use moefed_merge::AuditSum;
 use moefed_protocol::api::Precision;
-use moefed_protocol::{
-    Encoding, ExpertIndex, FeatureLevel, Group, Hash, ModelLayout, StripeIndex, TokenCounts, Version,
-};
+use moefed_protocol::{Encoding, ExpertIndex, Group, Hash, ModelLayout, StripeIndex, TokenCounts, Version};
 use moefed_simulator::synthetic::{NOISE_DEVIATION, SyntheticGenerator};
 use rayon::prelude::*;
 
@@ -47,10 +45,9 @@ pub struct ChunkPool {
 }
 
 impl ChunkPool {
-    /// The chunks are those of a site whose release has `feature_level`.
-    pub fn generate(layout: ModelLayout, is_private: bool, feature_level: FeatureLevel) -> Self {
-        let noise_deviation = (is_private && feature_level >= FeatureLevel::V5).then_some(NOISE_DEVIATION);
-        let options = DeltaOptions { noise_deviation, feature_level, ..Encoding::Quantized.into() };
+    pub fn generate(layout: ModelLayout, is_private: bool) -> Self {
+        let options =
+            DeltaOptions { noise_deviation: is_private.then_some(NOISE_DEVIATION), ..Encoding::Quantized.into() };
         let generator = SyntheticGenerator::new(1, is_private);
         let generate_chunk = |stripe, variant| {
             let parts = layout.get_stripe(stripe);

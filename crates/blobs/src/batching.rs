@@ -26,6 +26,8 @@ pub const STORE_BATCH: Method<Vec<(BlobId, Bytes)>, Vec<StoreResult>> = Method::
 /// The minimum time from a batch that is not full to the next.
 const BATCH_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_BATCH_LENGTH: usize = 16;
+/// Covers the noisy chunk of a 2 MiB stripe. See journal/ingest-roofline.md.
+pub(crate) const MAX_BATCHED_COPY_BYTES: usize = 128 << 10;
 
 #[derive(Default)]
 pub(crate) struct CopyBatcher(Mutex<BTreeMap<NodeId, mpsc::UnboundedSender<QueuedCopy>>>);

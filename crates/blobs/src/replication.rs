@@ -11,12 +11,11 @@ use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt};
 use moefed_platform::process::spawn;
-use moefed_protocol::limits::MAX_BATCHED_CHUNK_BYTES;
 use moefed_protocol::{ApiError, ErrorCode, NodeId, StripePlacement};
 use tokio::sync::{SetOnce, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use crate::batching::CopyBatcher;
+use crate::batching::{CopyBatcher, MAX_BATCHED_COPY_BYTES};
 use crate::blob_id::BlobId;
 use crate::peers::{Peers, STORE_BLOB};
 use crate::replication_delays::{ReplicationDelays, compute_late_delay, compute_max_copy_duration};
@@ -198,7 +197,7 @@ impl Replication {
         };
         let result = match local_copy {
             Some(local_copy) => local_copy.await,
-            None if data.len() <= MAX_BATCHED_CHUNK_BYTES => batcher.store_copy(peers, node, self.blob, data).await,
+            None if data.len() <= MAX_BATCHED_COPY_BYTES => batcher.store_copy(peers, node, self.blob, data).await,
             // Boxed, so that the other copies need not allocate and move its state.
             None => Box::pin(peers.call_node(node, &STORE_BLOB, &self.blob.build_payload(data))).await.map(drop),
         };

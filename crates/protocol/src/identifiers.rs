@@ -67,13 +67,30 @@ impl StripeIndex {
 }
 
 /// A BLAKE3 hash: 64 hexadecimal digits in JSON, 32 bytes in binary formats.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, ToSchema)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, ToSchema)]
 #[schema(value_type = String, pattern = "^[0-9a-f]{64}$")]
 pub struct Hash(pub [u8; 32]);
 
 impl Hash {
     pub fn compute(data: &[u8]) -> Self {
         blake3::hash(data).into()
+    }
+}
+
+/// The order of the bytes. The derived one calls `memcmp`, which takes most of the time of a search in a tree.
+impl Ord for Hash {
+    #[inline]
+    fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+        let [words, other_words] =
+            [self, other].map(|hash| hash.0.as_chunks().0.iter().copied().map(u64::from_be_bytes));
+        words.cmp(other_words)
+    }
+}
+
+impl PartialOrd for Hash {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+        Some(self.cmp(other))
     }
 }
 

@@ -13,7 +13,7 @@ use moefed_platform::file_system::BLOCK_BYTES;
 use moefed_platform::process::{abort_process, generate_random_u64, run_blocking, spawn_essential};
 use moefed_protocol::Hash;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SetOnce};
 use tokio::time::{Instant, sleep_until};
 
 use crate::buffer::{BatchBuffer, allocate_blocks, read_blocks};
@@ -49,11 +49,11 @@ impl Blob {
     }
 }
 
-type WriteResult = Option<Result<(), StoreError>>;
+type WriteResult = Arc<SetOnce<Result<(), StoreError>>>;
 
 struct QueuedBlob {
     blob: Blob,
-    result: watch::Sender<WriteResult>,
+    result: WriteResult,
     _permit: OwnedSemaphorePermit,
 }
 
@@ -66,7 +66,7 @@ pub(crate) struct WriteQueue {
 struct QueueState {
     blobs: VecDeque<QueuedBlob>,
     /// The puts that are queued or being written, so that a retry waits for the first attempt.
-    pending_puts: BTreeMap<BlobKey, watch::Receiver<WriteResult>>,
+    pending_puts: BTreeMap<BlobKey, WriteResult>,
     queued_bytes: usize,
     writer_count: usize,
     idle_buffers: Vec<BatchBuffer>,
@@ -122,24 +122,17 @@ impl SharedState {
             return Ok(());
         }
         let permit = byte_permits.acquire_many_owned(permit_count).await;
-        let Some(mut receiver) = self.enqueue_blob(blob, permit.expect("the semaphore is never closed")) else {
-            return Ok(());
-        };
-        match receiver.wait_for(Option::is_some).await.ok().and_then(|result| result.clone()) {
-            Some(result) => result,
-            None => Err(StoreError::from_io(&self.directory, io::Error::other("the writer has stopped"))),
+        match self.enqueue_blob(blob, permit.expect("the semaphore is never closed")) {
+            Some(result) => result.wait().await.clone(),
+            None => Ok(()),
         }
     }
 
-    /// Returns the channel of the write's result, or `None` if the key is present or the download is discarded.
-    fn enqueue_blob(
-        self: &Arc<Self>,
-        blob: Blob,
-        permit: OwnedSemaphorePermit,
-    ) -> Option<watch::Receiver<WriteResult>> {
+    /// Returns the write's result, or `None` if the key is present or the download is discarded.
+    fn enqueue_blob(self: &Arc<Self>, blob: Blob, permit: OwnedSemaphorePermit) -> Option<WriteResult> {
         let class = blob.key.get_class();
         let mut queue = self.get_queue(class).state.lock();
-        let (result, receiver) = watch::channel(None);
+        let result = WriteResult::default();
         if blob.replaced_location.is_none() {
             let index = self.index.lock();
             if index.get_location(&blob.key).is_some()
@@ -150,10 +143,10 @@ impl SharedState {
             if let Some(first_attempt) = queue.pending_puts.get(&blob.key) {
                 return Some(first_attempt.clone());
             }
-            queue.pending_puts.insert(blob.key, receiver.clone());
+            queue.pending_puts.insert(blob.key, result.clone());
         }
         queue.queued_bytes += blob.get_record_bytes();
-        queue.blobs.push_back(QueuedBlob { blob, result, _permit: permit });
+        queue.blobs.push_back(QueuedBlob { blob, result: result.clone(), _permit: permit });
         let needs_writer = queue.writer_count == 0 || queue.is_batch_due(class);
         if needs_writer && queue.writer_count < self.options.writer_count.max(1) {
             queue.writer_count += 1;
@@ -161,7 +154,7 @@ impl SharedState {
             drop(queue);
             spawn_essential(state.run_writer(class, buffer));
         }
-        Some(receiver)
+        Some(result)
     }
 
     /// Writes batches until the queue of `class` is empty. Only the last writer waits for a batch to fill.
@@ -185,7 +178,7 @@ impl SharedState {
                     if queued.blob.replaced_location.is_none() {
                         queue.pending_puts.remove(&queued.blob.key);
                     }
-                    queued.result.send_replace(Some(result));
+                    let _ = queued.result.set(result);
                 }
                 buffer
             });

@@ -20,6 +20,7 @@ use crate::problems::describe_missing_majority;
 /// How long a request waits for this node to apply an entry that its sender has applied.
 const APPLY_TIMEOUT: Duration = Duration::from_secs(2);
 const SUBSTITUTION_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const BARRIER_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 #[async_trait::async_trait]
@@ -93,13 +94,18 @@ impl LedgerReader {
         submission: SubmissionId,
         request: impl Future<Output = Result<T, ApiError>>,
     ) -> Result<T, ApiError> {
-        let find_release = |ledger: &Ledger| {
-            (ledger.get_submission(&submission).is_none() && !ledger.is_manifest_archived(&submission)).then_some(())
+        let is_known =
+            |ledger: &Ledger| ledger.get_submission(&submission).is_some() || ledger.is_manifest_archived(&submission);
+        // Each entry of the ledger would otherwise wake every chunk in flight, which is quadratic in the sites.
+        let wait_for_release = async {
+            while self.read(is_known) {
+                tokio::time::sleep(RELEASE_POLL_INTERVAL).await;
+            }
         };
         tokio::select! {
             biased;
             result = request => result,
-            () = self.wait_for(find_release) => Err(create_released_error(submission)),
+            () = wait_for_release => Err(create_released_error(submission)),
         }
     }
 
