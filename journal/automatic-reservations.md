@@ -94,7 +94,7 @@ named an ordinary private clinic in one run, so those sites must also use it for
 
 ## Through a cluster
 
-[docs/rare-experts.md](../docs/rare-experts.md#results) has the table, and `experiments/automatic_reservations/results.jsonl` the runs. They have
+[docs/rare-experts.md](../examples/rare_expert/README.md#results-of-automatic-reservations) has the table, and `experiments/automatic_reservations/results.jsonl` the runs. They have
 13 sites, not 40, for lack of CPU time, and the private passes are batched. Seed 102's own loop showed the missed clinics above, and was repeated.
 
 - **The private modality misses its targets** of 75% and, with the whole budget, 80%. A clinic spends 15 of 42 units in its first step, and is

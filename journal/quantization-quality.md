@@ -42,7 +42,7 @@ initial 2.267 on the way, to 2.289 and 2.309. The likely cause is the overshoot 
 ## Clinics that are always deferred
 
 With all sites late, the rare task had lost 20 points. With only the clinics late it loses 7 at 11 sites and 12 at 40
-([table](../docs/rare-experts.md#late-clinics)), and it swings by up to 24 points between versions. A late clinic trains on a version
+([table](../examples/rare_expert/README.md#results-of-automatic-reservations)), and it swings by up to 24 points between versions. A late clinic trains on a version
 that lacks its previous delta. Where the clinics dominate an expert, the same correction is then applied twice.
 
 | Option | Result |
