@@ -120,6 +120,16 @@ campaigns fall to 0.71 by their end, and each campaign gets 3/8 of the budget, w
 The record keeps format 1 until it has a named study or an exclusion. Release 0.3.1 refuses format 2, as it must. A running 0.3.1 takes
 none of the new locks, so the first write of format 2 is refused while one has the state directory open.
 
+## Checks
+
+| Check | Result |
+|---|---|
+| Two concurrent default campaigns, against the PLD accountant of dp-accounting 0.7.0 | Epsilon 6.7805, and the site reports that to 1e-4. With a limit of 3 on one: 5.7266, reported as less than 5.9 |
+| Three simulated processes that spend as fast as they can, under crashes, pauses, power losses and rollbacks (12 seeds) | No budget, limit or reported epsilon is exceeded, and some patient spends 99.9% |
+| Two PyTorch sites in two studies, with kills of sites and of a node, and an exclusion | Passes |
+
+The second first failed, because the simulated disk's locks have no directory entry, so no study saw another's reservation. The release's last check refused the overspending.
+
 ## Review
 
 A second model reviewed the argument and the code, and ran 60 random histories of four processes with kills and rollbacks against its own accountant.
@@ -127,7 +137,7 @@ A second model reviewed the argument and the code, and ran 60 random histories o
 | Finding | Outcome |
 |---|---|
 | A refund, to epsilon 9.32. Study A holds a charge under head N, B sends under N + 1, the record is rolled back and the cluster restored. A creates its own N + 1, and the file beside the key compared only counts | Fixed: that file has the whole head once the record is shared |
-| Whoever can end a hold after seeing that no upload has begun learns about the uncharged census, from which the release time follows. The hospital could always do that. Through the agent, the operator can too | A condition of step 1. Not measured |
+| Whoever can end a hold after seeing that no upload has begun learns about the uncharged census, from which the release time follows. Through the agent, the operator could do that by withdrawing a signature | Fixed in the agent: no change by the cluster stops a program during a hold. A supervisor of the hospital's own must not react to the cluster either |
 | `site exclude` took a trailing blank for a part of the identifier | Fixed: both forms are excluded |
 
 ## The uplink
@@ -142,3 +152,29 @@ deadline each sent 3 MB over one link of 2 Mbps:
 | The highest since the study was last alone, divided by n, and at most the measured one | 38 s | On time |
 
 A study that opens after another has planned its round can make that one round late. Studies of unequal size reserve more time than they need.
+
+## Three studies in the simulation
+
+`--studies` ran seeds 0 to 699 on a build shortly before 6d3b7e2e, and 700 to 999 on that commit. They reached all 27 faults, and no safety check failed.
+
+| Seeds | Finding | State |
+|---|---|---|
+| 5 of the first 60 | A cluster with full disks refuses a new study | Correct. The simulated operator repeats the command |
+| 4 of the first 60 | An interrupted import keeps its stripes on a lost or drained node | The simulated operator deletes that study |
+| 189 | Three seconds after a full disk, a study's share was still too small to retain its last round, so the final audit failed | That release is documented. This mode accepts it in seeds that fill disks; the checker still recomputes the version |
+| 778 | A node was destroyed while its disk was full, and a new study was refused for lack of space from then on | Open at 6d3b7e2e |
+| 910 | With two nodes' links broken, one study's first acknowledgement took 5.0 s, against a limit of 5 | Open |
+
+A study's p99 overhead on the simulation's clock, where CPUs take no time: five nodes, 12 sites in each study, the same deadlines, 144 samples a cell.
+Sites' downlinks are unlimited, so all downloads reach the nodes at once.
+
+    cargo test --workspace --test study_overhead -- --ignored --nocapture
+
+| A node's link, in sites' uplinks | Alone | Beside two others | Ratio |
+|---|---|---|---|
+| 500, as 10 Gbps to 20 Mbps | 0.172 s | 0.172 s | 1.00 |
+| 100 | 0.170 s | 0.182 s | 1.07 |
+| 50 | 0.184 s | 0.188 s | 1.02 |
+| 25 | 0.205 s | 0.279 s | **1.36** |
+
+The last row misses the target of 1.2. There the three simultaneous downloads need 0.23 s of each node's link (calculated).
