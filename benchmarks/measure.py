@@ -1,6 +1,6 @@
 """Runs scenarios on moefed and its peers, alternating the systems, and appends one JSON line per run.
 
-A run whose result fails verification raises an error and is not recorded. docs/performance.md defines the figures.
+A run whose result fails verification raises an error and is not recorded. benchmarks/README.md defines the figures.
 """
 
 import argparse
