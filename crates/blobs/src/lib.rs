@@ -4,6 +4,7 @@
 //! it from this node or a peer. `repair`, `release` and `scrub` remove any difference between the store and the
 //! [`Catalog`], which is all that this crate knows of the cluster.
 
+mod background;
 mod batching;
 mod blob_id;
 mod cache;
@@ -24,6 +25,7 @@ mod scrub;
 mod send_window;
 mod weights;
 
+pub use background::BackgroundLimits;
 pub use batching::STORE_BATCH;
 pub use blob_id::BlobId;
 pub use cache::{Cache, CacheReservation, attach_reservation};

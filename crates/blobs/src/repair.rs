@@ -18,10 +18,10 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
+use crate::background::BackgroundLimits;
 use crate::blob_id::BlobId;
 use crate::disk_report::DiskReport;
 use crate::inventory::{Inventory, MissingBlob, Scanner, count_record_bytes};
-use crate::repair_rate::RepairRate;
 use crate::replica::{CopyError, Replica};
 
 const SCAN_INTERVAL: Duration = Duration::from_millis(250);
@@ -125,14 +125,17 @@ impl Repairer {
     }
 
     /// Never returns. An idle node whose store is complete does not scan it.
-    pub async fn run_repair(&self, source: &impl WeightsSource) {
+    pub async fn run_repair(&self, source: &impl WeightsSource, limits: &BackgroundLimits) {
         let (catalog, mut scanner, mut complete_revisions) = (&self.replica.peers.catalog, Scanner::default(), None);
-        let mut rate = RepairRate::new(self.resources.repair_bytes_per_second, Instant::now());
+        let mut previous_bytes = 0;
         let (mut backlog, mut next_scan_at, mut next_batch_at) = (VecDeque::new(), Instant::now(), Instant::now());
         loop {
             let started_at = Instant::now();
             let uploaded_bytes = self.replica.received_chunk_bytes.load(Ordering::Relaxed);
-            let bytes_per_second = rate.update_rate(uploaded_bytes, started_at);
+            let bytes_per_second = limits.update_repair_rate(
+                uploaded_bytes - std::mem::replace(&mut previous_bytes, uploaded_bytes),
+                started_at,
+            );
             let revisions = (catalog.get_revision(), self.replica.store.get_revision());
             let has_new_placement = catalog.wait_for_placement_change(scanner.placement_epoch).now_or_never().is_some();
             let is_scan_due = backlog.is_empty() || started_at >= next_scan_at || has_new_placement;
@@ -165,7 +168,10 @@ impl Repairer {
                         backlog.clear();
                         started_at
                     }
-                    repaired_bytes => started_at + Duration::from_secs_f64(repaired_bytes as f64 / bytes_per_second),
+                    repaired_bytes => limits.record_repair_batch(
+                        started_at,
+                        Duration::from_secs_f64(repaired_bytes as f64 / bytes_per_second),
+                    ),
                 };
             }
             let wake_at = if next_batch_at > started_at { next_batch_at } else { Instant::now() + SCAN_INTERVAL };

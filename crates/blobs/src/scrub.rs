@@ -10,6 +10,7 @@ use moefed_platform::process::generate_random_u64;
 use moefed_store::{BlobKey, Store};
 use tokio::time::sleep;
 
+use crate::background::BackgroundLimits;
 use crate::catalog::ExpectedBlobs;
 
 const PAUSE_BETWEEN_PASSES: Duration = Duration::from_secs(10);
@@ -66,7 +67,7 @@ impl Scrubber {
     }
 
     /// Never returns. `expected` yields the catalog's contents once they are current.
-    pub async fn run_scrubs(&self, expected: impl Future<Output = ExpectedBlobs>) {
+    pub async fn run_scrubs(&self, expected: impl Future<Output = ExpectedBlobs>, limits: &BackgroundLimits) {
         let recover_segments = async {
             let mut delay = RETRY_INTERVAL;
             while !self.store.recover_unreadable_segments().await {
@@ -79,11 +80,11 @@ impl Scrubber {
             biased;
             () = recover_segments => {}
             () = self.retry_damaged_blobs() => {}
-            () = self.run_passes(expected), if self.bytes_per_second > 0 => {}
+            () = self.run_passes(expected, limits), if self.bytes_per_second > 0 => {}
         }
     }
 
-    async fn run_passes(&self, expected: impl Future<Output = ExpectedBlobs>) {
+    async fn run_passes(&self, expected: impl Future<Output = ExpectedBlobs>, limits: &BackgroundLimits) {
         let keys = Vec::from_iter(iterate_durable_keys(&self.store));
         let (urgent_keys, history_keys) = partition_keys(keys, &expected.await);
         self.unverified_count.store((urgent_keys.len() + history_keys.len()) as u64, Ordering::Relaxed);
@@ -94,7 +95,7 @@ impl Scrubber {
             sleep(PAUSE_BETWEEN_PASSES).await;
             for key in iterate_durable_keys(&self.store) {
                 let length = self.store.verify_blob(&key).await.unwrap_or(0).max(MIN_READ_BYTES);
-                sleep(Duration::from_secs_f64(length as f64 / self.bytes_per_second as f64)).await;
+                limits.pause_scrub(Duration::from_secs_f64(length as f64 / self.bytes_per_second as f64)).await;
             }
         }
     }

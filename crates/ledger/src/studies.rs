@@ -274,8 +274,9 @@ impl Ledger {
         if index == StudyIndex::DEFAULT {
             return Err(create_conflict("the default study cannot be deleted"));
         }
-        if !matches!(study.get_study_state(), StudyState::Importing | StudyState::Finished) {
-            return Err(create_conflict(format!("study {name} is not finished")));
+        // A study whose round cannot be published never finishes, but it can be paused.
+        if study.get_study_state() == StudyState::Open {
+            return Err(create_conflict(format!("study {name} is not finished or paused")));
         }
         let manifest_ids = study.archived_submissions.keys().chain(&study.released_manifests);
         let keys =

@@ -224,7 +224,7 @@ pub enum AdminAction {
     CreateStudy {
         name: String,
     },
-    /// Deletes a named study that is finished or importing, with its weights and records.
+    /// Deletes a named study that is finished, paused or importing, with its weights and records.
     DeleteStudy {
         name: String,
         id: TimelineId,

@@ -122,9 +122,8 @@ async fn test_links(context: &NodeContext, test_index: usize) -> Result<(), Stri
     peers.rotate_left(first_index);
     peers.truncate(PEER_COUNT);
     // Other traffic can delay the test chunk beyond any timeout.
-    let measure_traffic = || {
-        (context.data_path.large_request_count.load(Ordering::Relaxed), context.shard.get_report().served_weights_bytes)
-    };
+    let measure_traffic =
+        || (context.data_path.large_request_count.load(Ordering::Relaxed), context.count_served_bytes());
     let (previous_traffic, timeout) = (measure_traffic(), get_exchange_timeout(context));
     let calls = peers.iter().map(|peer| context.rpc.call_node(peer, &REQUEST_TEST_CHUNK, &own_id, 2 * timeout));
     let answers = Vec::from_iter(join_all(calls).await.into_iter().flatten());

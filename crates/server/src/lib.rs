@@ -50,5 +50,5 @@ mod upload_activity;
 pub use api::build_openapi;
 pub use error::NodeError;
 pub use runtime::run_node;
-pub use shard::{DownloadRequest, LedgerView, LocalChunkLists, Shard, SubmissionKey};
+pub use shard::{DownloadRequest, LedgerView, LocalChunkLists, Shard, ShardStorage, SubmissionKey};
 pub use startup::{Node, NodeTuning};

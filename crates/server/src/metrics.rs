@@ -39,7 +39,6 @@ pub(crate) async fn encode_metrics(context: &NodeContext) -> String {
         outage_view = Some(view);
     }
     let mut registry = Registry::with_prefix("moefed");
-    context.metrics.register_families(&mut registry);
     let expiries = Family::<SingleLabel, Gauge>::default();
     for certificate in &probe.certificates {
         expiries.get_or_create(&[("certificate", certificate.kind.clone())]).set(certificate.expires_at_seconds);
@@ -86,6 +85,7 @@ fn encode_study_metrics(context: &NodeContext, outage_view: Option<&ClusterView>
     if let Some(ClusterView { down_nodes, unwritable_nodes, .. }) = outage_view.cloned() {
         (view.down_nodes, view.unwritable_nodes) = (down_nodes, unwritable_nodes);
     }
+    context.metrics.register_families(&mut registry);
     context.ledger.read(|ledger| register_outliers(&mut registry, ledger));
     if outage_view.is_none() {
         // A scrape asks no other node, so a site without an agent is `ready` even if it withholds its training.

@@ -37,7 +37,6 @@ pub(crate) struct NodeComponents {
     pub config: NodeConfig,
     pub file_system: Arc<dyn FileSystem>,
     pub peer_filter: Arc<PeerFilter>,
-    pub metrics: RequestMetrics,
     pub known_expiries: KnownExpiries,
     pub shutdown: Shutdown,
     pub data_path: DataPathMonitor,
@@ -56,6 +55,7 @@ pub(crate) struct Components {
     pub shard: Shard,
     pub view: ViewTracker,
     pub admission: Admission,
+    pub metrics: RequestMetrics,
     pub responses: ResponseCache,
     pub recent_rounds: RecentRounds,
     pub load: Load,
@@ -79,6 +79,11 @@ impl NodeComponents {
         self.study_contexts.read().values().filter_map(Weak::upgrade).collect()
     }
 
+    /// Returns the bytes of weights that this node has served in the studies that it runs.
+    pub fn count_served_bytes(&self) -> u64 {
+        self.list_study_contexts().iter().map(|study| study.shard.get_report().served_weights_bytes).sum()
+    }
+
     pub fn find_study_context(&self, study: StudyIndex) -> Option<NodeContext> {
         self.study_contexts.read().get(&study)?.upgrade()
     }
@@ -95,6 +100,7 @@ impl Components {
         let view = ViewTracker::default();
         let context = Arc::new(Self {
             shard: start_shard(view.subscribe_health()),
+            metrics: Default::default(),
             responses: Default::default(),
             recent_rounds: Default::default(),
             load: Default::default(),

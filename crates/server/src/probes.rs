@@ -70,6 +70,9 @@ pub(crate) struct NodeReport {
     pub digest: Option<StateDigest>,
     #[serde(default)]
     pub load: LoadReport,
+    /// In the default study, the sum of the named studies' [`LoadReport::stored_bytes`].
+    #[serde(default)]
+    pub other_stored_bytes: u64,
     /// The replicas for which most majorities of this node's chunks wait, although another replica is timely.
     #[serde(default)]
     pub blocking_replicas: BTreeSet<NodeId>,
@@ -207,6 +210,7 @@ pub(crate) fn build_report(context: &NodeContext) -> NodeReport {
     }
     let round_trip = context.rpc.round_trips.get_max_round_trip();
     let has_stalled_barrier = context.ledger.has_stalled_barrier(round_trip);
+    let studies = if context.is_default_study() { context.list_study_contexts() } else { Vec::new() };
     let mut report = NodeReport {
         disk,
         write_blocked_duration: None,
@@ -221,6 +225,7 @@ pub(crate) fn build_report(context: &NodeContext) -> NodeReport {
         load: context.api_lag.amend_report(
             context.ledger.read(|ledger| context.load.build_report(ledger, has_stalled_barrier, round_trip)),
         ),
+        other_stored_bytes: studies.iter().skip(1).map(|study| study.load.queue.get_stored_bytes()).sum(),
         is_stopping: context.shutdown.has_begun(),
         blocking_replicas: context.shard.list_blocking_replicas(),
     };

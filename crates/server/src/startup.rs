@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use axum::Router;
-use moefed_blobs::Cache;
 use moefed_consensus::{Consensus, ConsensusConfig, Tuning};
 use moefed_platform::process::{run_blocking, spawn, spawn_essential};
 use moefed_platform::{FileSystem, Transport};
@@ -22,7 +21,7 @@ use crate::fencing::{
 use crate::node::{Components, NodeComponents, NodeContext};
 use crate::peer_filter::PeerFilter;
 use crate::replicated_ledger::ReplicatedLedger;
-use crate::shard::{LedgerView, LocalChunkLists, Shard};
+use crate::shard::{LedgerView, LocalChunkLists, Shard, ShardStorage};
 use crate::studies::{StudyRouters, Supervisor, get_chunk_lists_path};
 use crate::{api, certificates, divergence, peer};
 
@@ -97,9 +96,8 @@ impl Node {
         let store = Store::open_locked(store_directory, tuning.store).await?;
         let lists_path = get_chunk_lists_path(&config.data_directory, StudyIndex::DEFAULT);
         let chunk_lists = LocalChunkLists::open(file_system.clone(), lists_path).await;
-        let (resources, cache) = (config.resources.clone(), Cache::new(config.resources.buffer_memory_bytes as usize));
+        let (resources, storage) = (config.resources.clone(), ShardStorage::start(&config.resources, store));
         let node = Arc::new(NodeComponents {
-            metrics: Default::default(),
             known_expiries: Default::default(),
             shutdown: Default::default(),
             data_path: Default::default(),
@@ -110,11 +108,9 @@ impl Node {
             file_system,
             peer_filter,
         });
-        let (admission, reclaimed_store) = (Admission::new(&resources, &cache), store.clone());
-        let start_shard =
-            |health| Shard::start(&resources, store, cache, chunk_lists, ledger.clone(), rpc.clone(), health);
+        let admission = Admission::new(&resources, &storage.cache);
+        let start_shard = |health| Shard::start(&resources, storage, chunk_lists, ledger.clone(), rpc.clone(), health);
         let context = Components::create_context(node, ledger.clone(), rpc.clone(), admission, start_shard);
-        spawn_essential(async move { reclaimed_store.run_reclaim().await });
         load_restore_record(&context).await;
         peer::register_handlers(&context);
         let controller = Controller::start(&context, None);

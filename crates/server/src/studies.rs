@@ -81,11 +81,9 @@ impl Supervisor {
         let lists_path = get_chunk_lists_path(&node.config.data_directory, study);
         let chunk_lists = LocalChunkLists::open(node.file_system.clone(), lists_path).await;
         let (ledger, rpc) = (self.context.ledger.start_study(study)?, self.context.rpc.create_study_rpc(study));
-        let (store, cache) = (shard.replica.store.select_study(study), shard.replica.cache.select_study(study));
-        let admission = admission.create_study_admission(study);
-        let start_shard = |health| {
-            Shard::start(&node.config.resources, store, cache, chunk_lists, ledger.clone(), rpc.clone(), health)
-        };
+        let (storage, admission) = (shard.share_storage(study), admission.create_study_admission(study));
+        let start_shard =
+            |health| Shard::start(&node.config.resources, storage, chunk_lists, ledger.clone(), rpc.clone(), health);
         let context = Components::create_context(node.clone(), ledger.clone(), rpc.clone(), admission, start_shard);
         context.shard.rounds.sums.set_memory_limit(0);
         peer::register_handlers(&context);

@@ -49,6 +49,10 @@ def test_study_has_its_own_model_sites_settings_and_operator(cluster):
 
     refusal = cluster.sync_site(2, "--study", "sepsis")
     assert refusal.returncode == 3 and "is in no study named" in refusal.text
+    assert cluster.run_command("account", "add", "s3", "--study", "sepsis").returncode == 2
+    (cluster.directory / "default.csv").write_text("site\ns2\n")
+    cluster.request_json("study", "members", "--sites", "default.csv")
+    assert cluster.request_json("site", "check", "--config", cluster.get_kit(0))["passed"]
     as_alice = ("--config", "accounts/alice.toml")
     assert list(list_studies(cluster, *as_alice)) == ["sepsis"]
     cluster.request_json("study", "members", "--study", "sepsis", "--all-sites", *as_alice)
@@ -57,7 +61,7 @@ def test_study_has_its_own_model_sites_settings_and_operator(cluster):
     for arguments in [
         ("round", "pause"),
         ("round", "pause", "--study", "stroke"),
-        ("account", "suspend", "s0", "--study", "sepsis"),
+        ("cluster", "drain-node", "n0", "--study", "sepsis"),
         ("account", "list", "--study", "sepsis"),
     ]:
         assert cluster.run_command(*arguments, *as_alice).returncode == 3, arguments
@@ -83,7 +87,7 @@ def test_finished_study_is_deleted_only_with_its_final_backup_and_restored_by_it
     cluster.request_json("round", "resume", "--study", "sepsis")
     assert run_round(cluster, "sepsis") == version + 1
 
-    cluster.request_json("study", "finish", "--study", "sepsis")
+    cluster.request_json("round", "pause", "--study", "sepsis")
     cluster.request_json("study", "delete", "sepsis", "--without-backup")
     create_study(cluster, "sepsis", initial_value=3.0)
     assert read_weight(cluster, "sepsis", run_round(cluster, "sepsis")) == 3.125

@@ -11,6 +11,7 @@ use moefed_protocol::ErrorCode;
 use moefed_protocol::admin::{AccountState, AdminAction, Role};
 use moefed_protocol::invitation::find_invitation_expiry;
 use moefed_protocol::privacy::PrivacyMode;
+use moefed_protocol::study::DEFAULT_STUDY_NAME;
 use moefed_provision::site_list::read_site_names;
 use moefed_provision::{Deployment, LockedDeployment};
 use serde_json::json;
@@ -83,6 +84,12 @@ pub struct AddCommand {
 
 impl AccountCommand {
     pub async fn run(self, context: &Context) -> Result<ExitStatus> {
+        let is_named = context.study.as_ref().is_some_and(|study| !["", DEFAULT_STUDY_NAME].contains(&study.as_str()));
+        if is_named && !matches!(self, Self::List(_)) {
+            let message = "an account belongs to the cluster, and a new site is in every study that lists no sites: omit \
+                           --study, and use `moefed study members` for one study";
+            return Err(create_error(ExitStatus::BadInput, message));
+        }
         match self {
             Self::Invite(command) => command.run(context).await,
             Self::Add(command) => command.run(context).await,

@@ -191,7 +191,7 @@ pub struct DeleteCommand {
     /// A backup of the finished study. It is verified first
     #[arg(long, value_name = "DIR")]
     backup: Option<PathBuf>,
-    /// Delete the only copy of the study
+    /// Delete the only copy of the study. It may be paused instead of finished, as when its round cannot be published
     #[arg(long, conflicts_with = "backup")]
     without_backup: bool,
 }
@@ -220,9 +220,10 @@ impl DeleteCommand {
         let study = client.select_study(name)?.get_study().await?;
         let refusal = match (study.state, &self.backup) {
             _ if name == DEFAULT_STUDY_NAME => Some("cannot be deleted".into()),
-            (StudyState::Open | StudyState::Paused, _) => {
-                Some(format!("is not finished: run `moefed study finish --study {name}`"))
-            }
+            (StudyState::Paused, None) if self.without_backup => None,
+            (StudyState::Open | StudyState::Paused, _) => Some(format!(
+                "is not finished: run `moefed study finish --study {name}`, or pause it and pass --without-backup"
+            )),
             (StudyState::Finished, Some(path)) => verify_final_backup(path, &study).await.map(|()| None)?,
             (StudyState::Finished, None) if !self.without_backup => {
                 Some("may be the only copy of its model and receipts: pass --backup DIR or --without-backup".into())

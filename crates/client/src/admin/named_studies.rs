@@ -135,7 +135,7 @@ impl Admin {
         results
     }
 
-    /// Deletes a finished or importing study with all its weights and records. The sites' charges stay.
+    /// Deletes a finished, paused or importing study with all its weights and records. The sites' charges stay.
     pub async fn delete_study(&self, study: &StudyInfo) -> Result<()> {
         let action = AdminAction::DeleteStudy { name: study.name.clone(), id: study.id };
         self.select_study(DEFAULT_STUDY_NAME)?.execute(action).await.map(drop)

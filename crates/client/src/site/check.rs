@@ -15,6 +15,7 @@ use moefed_platform::{FileSystem, Lane, Link, LinkShape, OsFileSystem, TransferP
 use moefed_protocol::api::{LOG_INDEX_HEADER, RoundInfo};
 use moefed_protocol::config::SiteConfig;
 use moefed_protocol::limits::get_max_chunk_bytes;
+use moefed_protocol::study::{DEFAULT_STUDY_NAME, StudyInfo, StudyState};
 use moefed_protocol::{ErrorCode, Group, ModelLayout};
 use serde::Serialize;
 use tokio::time::{Instant, timeout};
@@ -97,6 +98,15 @@ pub async fn check_site(config: &SiteConfig, options: ClientOptions, link_shape:
     let check = |address: &String| check_address(&connection, address.trim().to_owned());
     let mut addresses = join_all(config.connection.addresses.iter().map(check)).await;
     if !addresses.iter().any(|check| matches!(check.failed_stage, None | Some(CheckStage::Clock))) {
+        // An agent's kit names no study, and its site need not be in the default one.
+        let is_refused = addresses.iter().any(|check| check.failed_stage == Some(CheckStage::Authentication));
+        if is_refused
+            && config.study.is_none()
+            && let Some(study) = find_named_study(&connection).await
+        {
+            let config = SiteConfig { study: Some(study), ..config.clone() };
+            return Box::pin(check_site(&config, connection.options.clone(), link_shape)).await;
+        }
         return Ok(CheckReport { passed: false, addresses, link: None, state_directory_error });
     }
     let nodes = connection.fetch_cluster_info().await?.nodes;
@@ -119,6 +129,13 @@ pub async fn check_site(config: &SiteConfig, options: ClientOptions, link_shape:
         && link.max_expert_count > 0
         && addresses.iter().all(|check| check.failed_stage.is_none());
     Ok(CheckReport { passed, addresses, link: Some(link), state_directory_error })
+}
+
+/// Returns an open study of the site, unless the site is in the default study.
+async fn find_named_study(connection: &Arc<Connection>) -> Option<String> {
+    let studies: Vec<StudyInfo> = connection.request_json(Request::get("/v1/studies".into())).await.ok()?;
+    let study = studies.into_iter().find(|study| study.state != StudyState::Importing)?;
+    Some(study.name).filter(|name| name != DEFAULT_STUDY_NAME)
 }
 
 /// Runs the operations that a site needs in a temporary subdirectory of `state_directory` or, if that is yet to be

@@ -141,6 +141,15 @@ impl<A: Access> Caller<A> {
         self.role == Role::Site
     }
 
+    /// The listener limits an account's connections and requests in each study separately.
+    fn format_owner(&self, context: &NodeContext) -> Arc<str> {
+        if context.is_default_study() {
+            self.name.clone()
+        } else {
+            format!("{}/{}", self.name, context.ledger.study).into()
+        }
+    }
+
     /// Only sites are limited.
     pub fn check_rate(&self, limiter: &RateLimiter) -> Result<(), ApiError> {
         if self.is_site() { limiter.admit_request(&self.name) } else { Ok(()) }
@@ -200,7 +209,8 @@ impl<A: Access> FromRequestParts<NodeContext> for Caller<A> {
             .is_none_or(|index| context.ledger.has_applied(index) && !is_version_check_due(context))
             && !is_outdated();
         let connection = parts.extensions.get::<ConnectionHandle>();
-        let claim_request = |caller: &Self| connection.is_none_or(|connection| connection.set_owner(&caller.name));
+        let claim_request =
+            |caller: &Self| connection.is_none_or(|connection| connection.set_owner(&caller.format_owner(context)));
         let caller = match context.ledger.read(identify_caller).inspect(|caller| _ = claim_request(caller)) {
             Ok(caller) if is_current => caller,
             local_result => {

@@ -49,7 +49,7 @@ impl Controller {
     async fn detect_api_outages(&self, has_route: &AtomicBool) {
         let (started_at, mut answered_at) = (Instant::now(), None);
         loop {
-            let read_stored_bytes = || self.map_reports(|report| report.load.stored_bytes);
+            let read_stored_bytes = || self.map_reports(|report| (report.load.stored_bytes, report.other_stored_bytes));
             let (is_leader, stored_bytes) = (self.is_leader(), read_stored_bytes());
             let has_answer = (is_leader || self.may_become_leader()) && self.probe_api_addresses().await;
             let max_outage = self.get_max_api_outage();

@@ -51,7 +51,7 @@ impl Controller {
             let is_blocked = !self.has_stripe_majorities(|node| !view.down_nodes.contains(&node));
             // An earlier check excuses a node only while it stays down, and while no stripe needs it.
             checked_state.1.retain(|node| view.down_nodes.contains(node) && !is_blocked);
-            if overload.should_keep_leadership(&self.context, &view, &view.down_nodes - &checked_state.1, is_stalled) {
+            if overload.should_keep_leadership(&self.context, &view.down_nodes - &checked_state.1, is_stalled) {
                 continue;
             }
             let term = self.context.ledger.consensus.get_status().term;

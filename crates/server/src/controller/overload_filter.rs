@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use moefed_ledger::Ledger;
 use moefed_protocol::NodeId;
 use tokio::time::Instant;
 
@@ -18,7 +19,7 @@ const MIN_PEAK_BYTES: u64 = 1 << 20;
 pub(super) struct OverloadFilter {
     /// The term in which this node leads, and when it began to.
     leadership: Option<(u64, Instant)>,
-    /// The acknowledged and the pending submissions.
+    /// The acknowledged and the pending submissions of all studies.
     submission_counts: (usize, usize),
     served_bytes: u64,
     /// The nodes that have been down ever since `linked_at`. In an overload, they take turns.
@@ -33,7 +34,6 @@ impl OverloadFilter {
     pub fn should_keep_leadership(
         &mut self,
         context: &NodeContext,
-        view: &ClusterView,
         newly_down_nodes: BTreeSet<NodeId>,
         is_stalled: bool,
     ) -> bool {
@@ -43,9 +43,11 @@ impl OverloadFilter {
         }
         // A new leader has no symptoms at first, even if its links were broken throughout the election.
         let is_established = self.leadership.is_some_and(|(_, elected_at)| elected_at.elapsed() >= MAX_SILENCE);
-        let submission_counts =
-            context.ledger.read(|ledger| (ledger.get_acknowledged_count(), ledger.get_pending_count()));
-        let served_bytes = context.shard.get_report().served_weights_bytes;
+        let submission_counts = context.ledger.read(|ledger| {
+            let sum_counts = |count: fn(&Ledger) -> usize| ledger.iterate_studies().map(|(_, it)| count(it)).sum();
+            (sum_counts(Ledger::get_acknowledged_count), sum_counts(Ledger::get_pending_count))
+        });
+        let served_bytes = context.count_served_bytes();
         self.silent_nodes =
             if self.silent_nodes.is_empty() { newly_down_nodes } else { &self.silent_nodes & &newly_down_nodes };
         // Only a site's entry shows that requests arrive: the leader commits its own without inbound connections.
@@ -53,12 +55,15 @@ impl OverloadFilter {
         {
             self.linked_at = Some(Instant::now());
         }
-        let has_byte_limit = view.load.plan.0.is_some_and(|plan| plan.max_upload_bytes.is_some());
-        if view.load.is_overloaded || has_byte_limit || served_bytes >= self.served_bytes + MIN_PEAK_BYTES {
+        let views = Vec::from_iter(context.list_study_contexts().iter().map(|study| study.view.get_current()));
+        let has_byte_limit = |view: &ClusterView| view.load.plan.0.is_some_and(|plan| plan.max_upload_bytes.is_some());
+        if views.iter().any(|view| view.load.is_overloaded || has_byte_limit(view))
+            || served_bytes >= self.served_bytes + MIN_PEAK_BYTES
+        {
             self.overloaded_at = Some(Instant::now());
         }
         (self.submission_counts, self.served_bytes) = (submission_counts, served_bytes);
-        !view.slow_nodes.nodes.contains(&context.config.node_id)
+        views.iter().all(|view| !view.slow_nodes.nodes.contains(&context.config.node_id))
             && [self.linked_at, self.overloaded_at].iter().all(|time| time.is_some_and(|it| it.elapsed() < MAX_SILENCE))
     }
 }

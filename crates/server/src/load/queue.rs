@@ -74,7 +74,7 @@ impl ServiceQueue {
         self.delayed_at.lock().is_some_and(|time| time.elapsed() < DELAY_LIFETIME)
     }
 
-    pub(super) fn get_stored_bytes(&self) -> u64 {
+    pub fn get_stored_bytes(&self) -> u64 {
         self.stored_bytes.load(Ordering::Relaxed)
     }
 

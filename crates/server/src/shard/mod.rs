@@ -23,13 +23,14 @@ use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use moefed_aggregation::{Intake, Publisher, REPORT_HASHES, RunningSums};
 use moefed_blobs::{
-    BlobId, Cache, Catalog, DiskReport, PeerHealth, Peers, READ_BLOB, Repairer, Replica, Replicator, STORE_BATCH,
-    STORE_BLOB, Scrubber, run_release,
+    BackgroundLimits, BlobId, Cache, Catalog, DiskReport, PeerHealth, Peers, READ_BLOB, Repairer, Replica, Replicator,
+    STORE_BATCH, STORE_BLOB, Scrubber, run_release,
 };
 use moefed_ledger::Ledger;
-use moefed_protocol::NodeId;
+use moefed_platform::process::spawn_essential;
 use moefed_protocol::config::NodeResources;
 use moefed_protocol::status::ShardReport;
+use moefed_protocol::{NodeId, StudyIndex};
 use moefed_rpc::Rpc;
 use moefed_store::{BlobKey, Store, WritePriority};
 use tokio::sync::{mpsc, watch};
@@ -60,20 +61,36 @@ pub struct Shard {
     repairer: Arc<Repairer>,
     scrubber: Arc<Scrubber>,
     version_checker: Arc<VersionChecker>,
+    limits: Arc<BackgroundLimits>,
+}
+
+/// One study's view of what the shards of all studies on a node share.
+pub struct ShardStorage {
+    store: Store,
+    pub(crate) cache: Cache,
+    limits: Arc<BackgroundLimits>,
+}
+
+impl ShardStorage {
+    /// Returns the default study's, and starts the task that reclaims the store's space.
+    pub fn start(resources: &NodeResources, store: Store) -> Self {
+        let (cache, reclaimed_store) = (Cache::new(resources.buffer_memory_bytes as usize), store.clone());
+        spawn_essential(async move { reclaimed_store.run_reclaim().await });
+        Self { store, cache, limits: BackgroundLimits::new(resources.repair_bytes_per_second).into() }
+    }
 }
 
 impl Shard {
-    /// Starts the background tasks, which run until the study is deleted. The caller runs [`Store::run_reclaim`].
+    /// Starts the background tasks, which run until the study is deleted.
     pub fn start(
         resources: &NodeResources,
-        store: Store,
-        cache: Cache,
+        storage: ShardStorage,
         local_lists: LocalChunkLists,
         view: Arc<dyn LedgerView>,
         rpc: Arc<Rpc>,
         health: watch::Receiver<PeerHealth>,
     ) -> Self {
-        let closing_weights = watch::Sender::default();
+        let (ShardStorage { store, cache, limits }, closing_weights) = (storage, watch::Sender::default());
         let ledger = Arc::new(LedgerReader(view, closing_weights.clone()));
         let peers = Arc::new(Peers::new(rpc.clone(), ledger.clone(), health));
         let replica = Arc::new(Replica::new(store, peers.clone(), cache));
@@ -103,12 +120,18 @@ impl Shard {
             repairer: Arc::new(Repairer::new(replica.clone(), resources.clone())),
             scrubber: Arc::new(Scrubber::new(replica.store.clone(), resources.scrub_bytes_per_second)),
             replica,
+            limits,
         };
         shard.spawn_task(shard.clone().run_background_tasks());
         shard.spawn_task(shard.chunk_lists.clone().run_maintenance());
         shard.spawn_task(prepare_downloads(shard.downloads.clone(), new_weights_receiver));
         shard.register_handlers(&rpc);
         shard
+    }
+
+    pub(crate) fn share_storage(&self, study: StudyIndex) -> ShardStorage {
+        let (store, cache) = (self.replica.store.select_study(study), self.replica.cache.select_study(study));
+        ShardStorage { store, cache, limits: self.limits.clone() }
     }
 
     fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
@@ -124,12 +147,12 @@ impl Shard {
     }
 
     async fn run_background_tasks(self) {
-        let (scrubber, ledger) = (self.scrubber.clone(), self.rounds.ledger.clone());
+        let (scrubber, ledger, limits) = (self.scrubber.clone(), self.rounds.ledger.clone(), self.limits.clone());
         let expected_blobs = async move {
             ledger.wait_until_current().await;
             ledger.list_expected_blobs()
         };
-        self.spawn_task(async move { scrubber.run_scrubs(expected_blobs).await });
+        self.spawn_task(async move { scrubber.run_scrubs(expected_blobs, &limits).await });
         // A restarted node's ledger may lack entries that its store already reflects.
         self.rounds.ledger.wait_until_current().await;
         let (replica, sums) = (self.replica.clone(), self.rounds.sums.clone());
@@ -144,7 +167,7 @@ impl Shard {
         };
         self.spawn_task(self.rounds.clone().follow_rounds());
         self.spawn_task(async move { run_release(&replica, prepare_removal).await });
-        self.repairer.run_repair(&*self.rounds).await;
+        self.repairer.run_repair(&*self.rounds, &self.limits).await;
     }
 
     pub fn get_disk_report(&self) -> DiskReport {

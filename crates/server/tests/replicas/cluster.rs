@@ -238,11 +238,8 @@ impl Cluster {
         let rpc = Rpc::new(CLUSTER_ID, node.id, &node.peer_address, endpoint);
         let lists_directory = self.directory.path().join(format!("chunk-lists-{node_index}"));
         let chunk_lists = LocalChunkLists::open(Arc::new(OsFileSystem), lists_directory).await;
-        let (cache, reclaimed_store) =
-            (moefed_blobs::Cache::new(self.resources.buffer_memory_bytes as usize), store.clone());
-        tokio::spawn(async move { reclaimed_store.run_reclaim().await });
-        let shard =
-            Shard::start(&self.resources, store, cache, chunk_lists, ledger, rpc, self.network.health.subscribe());
+        let storage = moefed_server::ShardStorage::start(&self.resources, store);
+        let shard = Shard::start(&self.resources, storage, chunk_lists, ledger, rpc, self.network.health.subscribe());
         self.network.shards.lock().insert(node_index, shard.clone());
         shard
     }

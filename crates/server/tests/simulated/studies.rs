@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use futures::future::join_all;
 use moefed_client::{BackupDirectory, Predecessor};
 use moefed_platform::simulation::run_simulation;
 use moefed_protocol::admin::{AccountSpec, AdminAction, Role};
@@ -193,6 +194,35 @@ fn study_can_be_deleted_during_its_requests_and_its_name_starts_again_at_version
             assert_eq!((code, deletion.is_ok()), (Some(ErrorCode::NotFound), true));
         }
         assert_eq!(cluster.wait_until_ready().await.problems, Vec::<String>::new());
+    });
+}
+
+#[test]
+fn paused_study_can_be_deleted_at_any_time_in_its_syncs_uploads_and_publications() {
+    run_with_cluster(ClusterOptions { node_count: 3, ..Default::default() }, async |cluster| {
+        let initial_bytes = count_live_bytes(&cluster.wait_until_ready().await);
+        for delay_ms in (0..300).step_by(10) {
+            let study = cluster.create_study("sepsis", StudyMembers::default()).await;
+            study.admin.execute(AdminAction::PauseRounds).await.unwrap();
+            let info = study.admin.get_study().await.unwrap();
+            let run_site = async |index| -> moefed_client::Result<()> {
+                let site = study.open_site(index).await;
+                loop {
+                    let version = site.sync(None).await?.version;
+                    site.submit(create_input(version, index as u64)).await?;
+                    study.admin.close_round().await.ok();
+                }
+            };
+            let delete = async {
+                sleep(Duration::from_millis(delay_ms)).await;
+                cluster.admin.delete_study(&info).await.unwrap();
+            };
+            for result in tokio::join!(join_all((0..3).map(run_site)), delete).0 {
+                assert_eq!(result.unwrap_err().get_api_code(), Some(ErrorCode::Forbidden), "after {delay_ms} ms");
+            }
+        }
+        cluster.wait_for_status("the removal of the blobs", |status| count_live_bytes(status) == initial_bytes).await;
+        cluster.run_round().await;
     });
 }
 

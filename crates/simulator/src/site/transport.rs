@@ -57,7 +57,9 @@ fn measure_stripes(stripes: Vec<StripeIndex>, body: &[u8]) -> Vec<(StripeIndex, 
 }
 
 fn classify_request(request: &Request<Bytes>) -> RequestKind {
-    let segments: Vec<&str> = request.uri().path().split('/').skip(2).collect();
+    let path = request.uri().path();
+    let path = moefed_protocol::study::parse_study_path(path).map_or(path.into(), |(_, path)| path);
+    let segments: Vec<&str> = path.split('/').skip(2).collect();
     match (request.method(), segments.as_slice()) {
         (&Method::GET, ["weights", stripe, _]) => list_stripes(stripe, request.uri().query().unwrap_or_default())
             .map_or(RequestKind::Other, RequestKind::Weights),
