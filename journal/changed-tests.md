@@ -240,3 +240,4 @@ The reader's own two changes in `promises` were then read by another model, whic
 | `server`: `sites_reach_no_endpoint_that_shows_deltas_or_counts_of_others` | The list gains `GET /v1/package`, `GET /v1/package/blocks/{hash}` and `PUT /v1/site-state` |
 | `promises`: `check_data_minimization` | A manifest may have `package_hash` |
 | `cli`: `mean_is_marked_where_a_large_site_leaves_...` | It passes the two further arguments of `listMeans`. Its data and its expectation stay |
+| `server`: `study_that_pins_every_version_...` | It audited every round of the study that fills its share, but the publication that fills it releases that round's chunks, as on a full disk. Only the last round may now be released. Every round must also change the weights and be the receipt's |

@@ -256,10 +256,19 @@ fn study_that_pins_every_version_fills_only_its_own_share_of_the_disks() {
     run_with_cluster(full_disks::create_options(), async |cluster| {
         full_disks::limit_chunk_bytes(&cluster, 20 * full_disks::MODEL_BYTES).await;
         let study = cluster.create_study("sepsis", StudyMembers::default()).await;
-        let mut version = Version(0);
-        while timeout(Duration::from_secs(15), study.submit_accepted(0)).await.is_ok() {
+        let (mut version, mut is_round_released) = (Version(0), false);
+        while let Ok(receipt) = timeout(Duration::from_secs(15), study.submit_accepted(0)).await {
+            assert!(!is_round_released, "round {version} was released although the share had space for another");
+            let previous_hashes = study.admin.get_stripe_hashes(version).await.unwrap();
             study.admin.execute(AdminAction::PinVersion { version }).await.unwrap();
             version = study.admin.close_round().await.unwrap();
+            assert_eq!(receipt.round, Some(version));
+            assert_ne!(study.admin.get_stripe_hashes(version).await.unwrap(), previous_hashes);
+            // The publication that fills the share releases its own round's chunks.
+            match study.admin.audit(version).await {
+                Err(error) if error.get_api_code() == Some(ErrorCode::Released) => is_round_released = true,
+                _ => study.verify_version(version, &[receipt]).await,
+            }
         }
         assert!((5..11).contains(&version.0), "the study is full at version {version}");
         for _ in 0..15 {
