@@ -28,6 +28,7 @@ leader proposes two facts: each node's storage, and which uploads have stalled. 
 | The account is in the state | A cache outside it could differ between a node that replayed the log and one that loaded a snapshot |
 | The releases are a list of alternatives, evaluated without a change | Release 0.3.1 applied them to a copy of the ledger, which a refused begin would now pay for at every retry |
 | An expired lease only permits an eviction | Evicting at once would cost a site its uploaded chunks after 10 s without a link, on empty disks |
+| A change of any lease also ends those that cannot complete | Three stalled uploads regained their leases on space for two, and stalled for another 10 s, in 9 of 48 seeds of `concurrent_uploads_that_fill_the_disks_halfway_yield_to_each_other` |
 | `storage_bytes` is measured: free space, plus what the store holds or can reclaim | A configured size is wrong by default, and knows nothing of other programs. The declaration is lower by 1/64 of the free space, so that the ledger's own growth causes few entries |
 | "Never fits" refers to the size of the file system | With `storage_bytes`, another program's temporary file would give sites a final error |
 | A majority must have space | Requiring all replicas would let one small disk release everyone's history |

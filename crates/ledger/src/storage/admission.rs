@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use moefed_protocol::limits::PUBLICATION_RESERVE_DIVISOR;
-use moefed_protocol::{ApiError, ErrorCode, ManifestSummary, NodeId, StripePlacement};
+use moefed_protocol::{ApiError, ErrorCode, ManifestSummary, NodeId, StripePlacement, SubmissionId};
 
 use super::account::add_bytes;
 use super::release::{Release, ReleaseScope};
@@ -169,6 +169,32 @@ impl Ledger {
             self.have_majorities(account, &leased_bytes, &full_nodes)
         });
         release.or(Some(Release::EVICTION))
+    }
+
+    /// Returns the uploads with a lease that cannot complete beside the others, whatever is released, as after a disk has
+    /// shrunk. It is empty if none can complete. Unless all fit, this takes time in their chunks.
+    pub(super) fn list_excess_leases(&self) -> Vec<SubmissionId> {
+        let Some(account) = &self.storage else { return Vec::new() };
+        let release = self.list_releases(ReleaseScope::History, None).pop().unwrap_or_default();
+        let leased_bytes = account.count_leased_bytes();
+        if self.have_majorities(account, &leased_bytes, &self.list_full_nodes_after(account, &release, &[])) {
+            return Vec::new();
+        }
+        let mut used_bytes = self.count_stored_bytes(account, &release);
+        used_bytes.iter_mut().zip(leased_bytes).for_each(|(total, byte_count)| *total -= byte_count);
+        add_bytes(&mut used_bytes, &account.version.by_set);
+        let (mut excess_ids, mut has_fitting_upload) = (Vec::new(), false);
+        for (id, record) in self.submissions.iter().filter(|(_, it)| it.round.is_none() && !it.lacks_lease) {
+            let (set_bytes, mut total_bytes) = (account.count_set_bytes(&record.manifest), used_bytes.clone());
+            add_bytes(&mut total_bytes, &set_bytes);
+            let full_nodes =
+                self.list_full_nodes(account.count_node_bytes(&total_bytes), |record| self.get_study_storage(record));
+            match self.have_majorities(account, &set_bytes, &full_nodes) {
+                true => (used_bytes, has_fitting_upload) = (total_bytes, true),
+                false => excess_ids.push(*id),
+            }
+        }
+        if has_fitting_upload { excess_ids } else { Vec::new() }
     }
 
     /// History yields to a move away from a node that is unavailable or has no space for another version. The planner

@@ -43,6 +43,10 @@ impl Ledger {
                 self.update_submission(id, |record| record.lacks_lease = !is_active);
             }
         }
+        // Otherwise the uploads would share the freed space, stall again, and wait for their leases to end once more.
+        for id in self.list_excess_leases() {
+            self.update_submission(id, |record| record.lacks_lease = true);
+        }
         Ok(Outcome::Applied)
     }
 

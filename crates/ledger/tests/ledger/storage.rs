@@ -138,6 +138,19 @@ fn submission_without_a_lease_stays_until_its_space_is_needed_and_can_begin_agai
 }
 
 #[test]
+fn first_stalled_upload_on_a_shrunken_disk_ends_every_lease_that_cannot_complete() {
+    for (free_count, expected_count) in [(0, 3), (-8, 3), (-9, 2), (-24, 1), (-25, 3)] {
+        let mut harness = create_harness(0);
+        let [stalled, ..] = [0, 1, 2, 3].map(|site| harness.begin_pending(site, 0));
+        limit_free_records(&mut harness, 0..3, free_count);
+        assert_eq!(harness.ledger.get_pending_count(), 4);
+        harness.apply(Operation::SetLeases(vec![(stalled.compute_id(), false)])).unwrap();
+        let leased_count = harness.ledger.iterate_submissions().filter(|(_, record)| !record.lacks_lease).count();
+        assert_eq!(leased_count, expected_count, "free_count {free_count}");
+    }
+}
+
+#[test]
 fn site_has_one_lease_and_its_further_submissions_cost_no_history() {
     let mut harness = create_harness(2);
     limit_free_records(&mut harness, 0..3, 16);
