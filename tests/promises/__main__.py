@@ -45,7 +45,13 @@ def main():
     parser.add_argument("--seed", type=int, default=1, help="selects the faults and the sites' behaviour")
     parser.add_argument("--duration", type=float, default=120, help="seconds of faults; each kind runs at least once")
     parser.add_argument("--sites", type=int, default=16, help=f"at least {MIN_SITE_COUNT}")
-    parser.add_argument("--clusters", nargs="+", choices=CLUSTER_NAMES, default=CLUSTER_NAMES, help="default: all")
+    parser.add_argument(
+        "--clusters",
+        nargs="+",
+        choices=[*CLUSTER_NAMES, "studies"],
+        default=CLUSTER_NAMES,
+        help="default: the first four",
+    )
     parser.add_argument("--history", type=Path, help="check this history.jsonl instead of running a cluster")
     arguments = parser.parse_args()
     directory = None

@@ -470,6 +470,19 @@ def check_restore(analysis):
             yield f"wrong state after {event}"
 
 
+def check_study_restores(analysis):
+    """A restored study has its backup's weights under a higher version, its receipts and its members, and continues."""
+    for event in analysis.select_events("study_restore"):
+        if (
+            event["version"] <= event["backup_version"]
+            or event["digests"] != analysis.digests.get(event["backup_version"])
+            or not analysis.rounds_by_id.keys() <= set(event["merged_ids"])
+            or event["outsider_status"] != 403
+            or (event["new_receipt"] or {}).get("status") != "accepted"
+        ):
+            yield f"wrong state after {event}"
+
+
 CHECKS = [
     check_acknowledged_submissions,
     check_outages,
@@ -496,6 +509,7 @@ CHECKS = [
     check_cluster_creation,
     check_archive_repair,
     check_restore,
+    check_study_restores,
     check_recorded_encodings,
     check_version_history,
     check_alarms,

@@ -28,7 +28,7 @@ class Observer:
                 self.history.record_event("read", **response)
 
     def export_version(self, version):
-        path = self.cluster.directory / "export.safetensors"
+        path = self.history.path.with_name("export.safetensors")
         result = self.cluster.run_command(
             "model", "export", "--exact", "--version", version, "--output", path, timeout_seconds=60
         )

@@ -2,7 +2,7 @@
 
 The small model's has a scripted phase that produces each verdict, a concurrent phase with faults, a final phase and a
 restore. The large model's has the workload of `large.py` and the same final phase. So do the others,
-with the workloads of `training.py` and `zones.py`.
+with the workloads of `training.py` and `zones.py`. A fifth cluster, which runs on request, has that of `studies.py`.
 """
 
 import contextlib
@@ -21,6 +21,8 @@ from .large import LargeSite, LargeWorkload
 from .model import EXPERT_COUNT, LARGE_LAYOUT, SMALL_LAYOUT, TRAINING_LAYOUT, compute_digests
 from .observer import Observer
 from .sites import Site
+from .studies import SITE_COUNT as STUDIES_SITE_COUNT
+from .studies import StudyFaultInjector, create_studies, restore_cluster
 from .training import SITE_COUNT as TRAINING_SITE_COUNT
 from .training import TrainingWorkload
 from .zones import SITE_COUNT as ZONES_SITE_COUNT
@@ -94,10 +96,14 @@ def run_scripted_phase(cluster, sites, observer):
 
 
 def run_fault_phase(cluster, sites, observer, injector, duration_seconds):
-    stop_event = threading.Event()
     tasks = [site.run_until_stopped for site in sites] + [observer.follow_versions]
     tasks += [observer.poll_round] * POLLER_COUNT
     cluster.require_command("round", "resume")
+    run_tasks_during_faults(tasks, injector, duration_seconds)
+
+
+def run_tasks_during_faults(tasks, injector, duration_seconds):
+    stop_event = threading.Event()
     with ThreadPoolExecutor(len(tasks)) as executor:
         futures = [executor.submit(task, stop_event) for task in tasks]
         try:
@@ -274,6 +280,30 @@ def record_zones_history(binary, directory, seed, duration_seconds):
     return load_events(cluster.history.path)
 
 
+def record_study_histories(binary, directory, seed, duration_seconds):
+    """Run three studies on a cluster in the new `directory`, and return the events of each, by its subdirectory."""
+
+    def finish_study(study):
+        run_final_phase(study, study.sites, study.observer)
+
+    directory.mkdir()
+    cluster = Cluster(binary, directory, History(directory / "history.jsonl"), STUDIES_SITE_COUNT, SMALL_LAYOUT)
+    with supervise_cluster(cluster):
+        cluster.create_cluster(seed, retained_rounds=2, replace_node_after="6s")
+        studies = create_studies(cluster, seed)
+        injector = StudyFaultInjector(studies, seed, finish_study, is_quick=not duration_seconds)
+        tasks = [task for study in studies for task in study.list_tasks()]
+        for study in studies:
+            study.require_command("round", "resume")
+        run_tasks_during_faults(tasks, injector, duration_seconds)
+        with ThreadPoolExecutor(len(studies)) as executor:
+            list(executor.map(finish_study, studies))
+        studies[0].observer.scan_node_files()
+        restore_cluster(cluster, studies)
+    paths = sorted(directory.glob("**/history.jsonl"))
+    return {str(path.parent.relative_to(directory.parent)): load_events(path) for path in paths}
+
+
 def record_histories(binary, directory, seed, site_count, duration_seconds, cluster_names=CLUSTER_NAMES):
     """Run the named clusters and return their events, by the name of their subdirectory."""
     recorders = {
@@ -281,6 +311,7 @@ def record_histories(binary, directory, seed, site_count, duration_seconds, clus
         "large": record_large_history,
         "training": record_training_history,
         "zones": record_zones_history,
+        "studies": record_study_histories,
     }
     # In threads, the sites of one cluster would delay the kills of another.
     with ProcessPoolExecutor(len(cluster_names), multiprocessing.get_context("spawn")) as executor:
@@ -288,4 +319,6 @@ def record_histories(binary, directory, seed, site_count, duration_seconds, clus
             name: executor.submit(recorders[name], binary, directory / name, seed, duration_seconds=duration_seconds)
             for name in cluster_names
         }
-        return {name: future.result() for name, future in futures.items()}
+        histories = {name: future.result() for name, future in futures.items()}
+    study_histories = histories.pop("studies", {})
+    return histories | study_histories

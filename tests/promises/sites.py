@@ -28,7 +28,8 @@ class Site:
     def __init__(self, cluster, name, seed):
         self.cluster, self.name = cluster, name
         self.random = random.Random(f"{seed}/{name}")
-        self.directory = cluster.directory / "sites"
+        self.kit_path = cluster.directory / "sites" / f"{name}.toml"
+        self.directory = cluster.history.path.parent / "sites"
         self.state_generation = 0
         self.inputs = []
         self.undecided_inputs = {}
@@ -37,7 +38,7 @@ class Site:
         self.timeout_seconds = PROGRESS_TIMEOUT_SECONDS
 
     def run_command(self, command, *arguments, **options):
-        arguments = ["site", command, "--config", self.directory / f"{self.name}.toml", *arguments]
+        arguments = ["site", command, "--config", self.kit_path, *arguments]
         result = self.cluster.run_command(*arguments, timeout_seconds=self.timeout_seconds, **options)
         return result | {"site": self.name, "state_generation": self.state_generation}
 
@@ -91,13 +92,15 @@ class Site:
         self.highest_base = max(self.highest_base, base_version)
         return submission_input
 
+    def disable_floors(self):
+        """The deltas are synthetic, so they have no record counts."""
+        if "min_records" not in self.kit_path.read_text():
+            with self.kit_path.open("a") as kit:
+                kit.write("min_records = 0\nmin_positions_per_width = 0\n")
+
     def submit_input(self, submission_input, uplink_mbps=1000, should_kill=None):
         input_id = submission_input["input_id"]
-        kit_path = self.directory / f"{self.name}.toml"
-        if "min_records" not in kit_path.read_text():
-            # The deltas are synthetic, so they have no record counts.
-            with kit_path.open("a") as kit:
-                kit.write("min_records = 0\nmin_positions_per_width = 0\n")
+        self.disable_floors()
         arguments = [
             *("--base-version", submission_input["base_version"], "--encoding", submission_input["encoding"]),
             *("--deltas", self.directory / f"{input_id}.safetensors", "--tokens", self.directory / f"{input_id}.json"),

@@ -10,7 +10,7 @@ from . import checks, training_checks
 from .history import select_events
 from .large import list_resumptions
 from .model import SMALL_LAYOUT, sample_matrices
-from .run import CLUSTER_NAMES, record_histories, record_small_history
+from .run import CLUSTER_NAMES, record_histories, record_small_history, record_study_histories
 from .training import MIN_RECORDS, RESERVATION_OWNER, RESERVED_EXPERT
 
 
@@ -549,12 +549,34 @@ ZONES_MUTATIONS = {
 }
 
 
+def restore_other_weights(events):
+    select_events(events, "study_restore")[0]["digests"]["gate.bias"] = "0"
+
+
+def restore_without_receipts(events):
+    select_events(events, "study_restore")[0]["merged_ids"].clear()
+
+
+def restore_without_members(events):
+    select_events(events, "study_restore")[0]["outsider_status"] = 200
+
+
+def serve_site_of_other_study(events):
+    select_events(events, "probe", is_outsider=True)[0]["status"] = 200
+
+
+STUDY_MUTATIONS = {
+    checks.check_study_restores: [restore_other_weights, restore_without_receipts, restore_without_members],
+    checks.check_access_control: [serve_site_of_other_study],
+}
+
+
 def list_cases(mutations):
     return [(check, mutation) for check in mutations for mutation in mutations[check]]
 
 
 def test_every_check_has_planted_defect():
-    assert {*MUTATIONS, *LARGE_MUTATIONS, *TRAINING_MUTATIONS, *ZONES_MUTATIONS} == set(checks.CHECKS)
+    assert {*MUTATIONS, *LARGE_MUTATIONS, *TRAINING_MUTATIONS, *ZONES_MUTATIONS, *STUDY_MUTATIONS} == set(checks.CHECKS)
 
 
 @pytest.mark.parametrize(("check", "mutate_history"), list_cases(MUTATIONS))
@@ -582,5 +604,22 @@ def test_check_detects_planted_defect_in_training_history(fault_histories, check
 @pytest.mark.parametrize(("check", "mutate_history"), list_cases(ZONES_MUTATIONS))
 def test_check_detects_planted_defect_in_zones_history(fault_histories, check, mutate_history):
     events = copy.deepcopy(fault_histories["zones"])
+    mutate_history(events)
+    assert list(check(checks.Analysis(events)))
+
+
+@pytest.fixture(scope="module")
+def study_histories(binary, tmp_path_factory):
+    return record_study_histories(binary, tmp_path_factory.mktemp("faults") / "studies", seed=1, duration_seconds=0)
+
+
+def test_promises_hold_for_each_of_three_studies(study_histories):
+    violations = {name: checks.find_violations(events) for name, events in study_histories.items()}
+    assert violations == {f"studies{name}": {} for name in ["", "/sepsis", "/stroke", "/transient-0"]}
+
+
+@pytest.mark.parametrize(("check", "mutate_history"), list_cases(STUDY_MUTATIONS))
+def test_check_detects_planted_defect_in_study_history(study_histories, check, mutate_history):
+    events = copy.deepcopy(study_histories["studies/sepsis"])
     mutate_history(events)
     assert list(check(checks.Analysis(events)))
