@@ -241,3 +241,23 @@ The reader's own two changes in `promises` were then read by another model, whic
 | `promises`: `check_data_minimization` | A manifest may have `package_hash` |
 | `cli`: `mean_is_marked_where_a_large_site_leaves_...` | It passes the two further arguments of `listMeans`. Its data and its expectation stay |
 | `server`: `study_that_pins_every_version_...` | It audited every round of the study that fills its share, but the publication that fills it releases that round's chunks, as on a full disk. Only the last round may now be released. Every round must also change the weights and be the receipt's |
+
+### Second reading
+
+A model that wrote none of these changes read each row of this section, and every other edit of an existing test since 349cfd86. Its verdicts
+are model-labelled. Every replacement is as strict as the test before it.
+
+| Test | Why |
+|---|---|
+| `shard_without_a_majority_...` | The wait establishes the test's premise. Two copies are all that an upload promises |
+| `rounds_proceed_on_small_disks_...` | No seed or limit changed, and a blocked round is now asserted separately |
+| `study_that_pins_every_version_...` | A released round fails the test unless no submission fits after it |
+| The two `store` tests | Indexes from `MAX_STRIPE_COUNT` on no longer exist within a study. They also read each blob back now |
+| The lists of endpoints and of manifest keys | Each addition is a site's own data or its study's package, which `tests/system/studies` probes |
+| `ranked_peers_give_the_references_...`, which had no row | It moved to `ranked_sizes.rs`, with the same reference and the same minimum of 10,000 comparisons, and now changes the sizes between them |
+| The ledger's `Harness` and `random_commands`, which had no row | Only a deleted study may delete an absent record, and only an importing study skips the invariants |
+| The three-study mode of `determinism`, which had no row | It alone accepts a released last round, and only in seeds with full disks |
+| The others | They follow a signature or a path, or add assertions |
+
+The reader's own edits, which no other model has read: `Site` and `Observer` of `tests/promises` write their files beside their history, which
+is the same directory in the four earlier clusters, and `run_fault_phase` is split in two.

@@ -445,3 +445,57 @@ Not checked: the times of a private site's requests for neighboring cohorts, a G
 - `withhold_only_copies` once saw a correct publication, because a former substitute had a third copy. It now waits until none is left.
 - The test of a full substitute first filled the disk while two of five voters were down and still had their votes, which is outside the
   fault model. It now waits until they have lost them.
+
+## Release 0.4.0: concurrent studies, packages and the agent
+
+A model that wrote none of the product read the code and the privacy argument, and tested real processes on one machine with 32 shared cores and a
+load average of 50 to 250. The data is synthetic, and the verdicts are model-labelled.
+
+### Three studies under faults
+
+`studies.py` gives each study its own history, which must pass all checks. Each fault follows one study's status, so a `ready` that ignored another
+study's repair would lose data. The counts are sums over the studies.
+
+| Commit | Cluster, seed | Faults | Submit commands | Versions | Violations |
+|---|---|---|---|---|---|
+| df29b153 | `studies`, 1 | 6 | 629 | 53 | 0 |
+| df29b153 | `studies`, 2 | 26 | 2,888 | 303 | 0 |
+
+### Other checks
+
+Those with a path are committed. The others were scripts on the system tests' harness.
+
+| Check | Result |
+|---|---|
+| 60 random histories of 250 budget calls in four processes, with SIGKILL; half with rollbacks of the record (a short form is `tests/system/studies/test_one_budget.py`) | By an independent accountant, no patient exceeded epsilon 8, no sent charge was refunded, and the reported epsilon was never too low |
+| A rollback of all of a site's files, then a restore, a deletion or a new creation of the study, or a restore of the cluster (the same file) | Every study refuses to send |
+| Approvals of 2, 2, 2, 3 and 1 for five packages that spend all they can, with a new creation of the study | Each patient reached the limit exactly, and none exceeded it |
+| 20 kills of an agent with two private studies, each within 2 s of a charge | 25 charged steps, each with one accepted receipt |
+| Every endpoint, with the token of another study's site and operator (`tests/system/studies/test_isolation.py`) | No marker, hash or id of the other study, and no change of it |
+| 16 malformed archives through the API | All refused; nothing written outside the directory |
+| A signature with another study, name, creation, cluster id or epsilon | Approves nothing |
+| Cohort statistics of 1e308, infinity, an array and 10^400 | Each adds at most one patient |
+| A rolling upgrade from 0.3.1; all three nodes replaced under a finished, a paused and an open study | No loss; named studies are refused until level 5 |
+| A study beside two full ones, a blocked one, or one with 576 stalled uploads | It published every round: in 0.8 to 0.9 s beside the uploads, and 0.7 to 0.9 s alone (four rounds each) |
+| Invitations and revocations across restores of a study and of the cluster | No old code or token works |
+| 95 variants of `study.toml`, a requirements file and a site list, as editors and spreadsheets save them | None misread |
+
+### Findings
+
+| | Finding | State |
+|---|---|---|
+| 19 | A rollback of the record during one study's hold, with a restore of the cluster, refunded another study's charge: epsilon 9.32 of 8 | Fixed, and tested again |
+| 20 | An approved program that had not opened its site yet trained in a later study of the same name, which had no approval | Fixed, and tested again |
+| 21 | By publishing another package, an operator could read the time of a crash at a `differential` site to 0.3 s | Fixed, and tested again |
+| 22 | Cohort statistics beside three other open studies counted 3,220 ± 9 of 5,000 patients, because the reservation capped each cost | Open |
+| 23 | Metrics of a deleted study's model were recorded in a later study of the same name | Open |
+| 24 | Bytecode in an uploaded archive ran instead of the reviewed source | Fixed |
+| 25 | An operator could end a hold, whose release time follows an uncharged noisy census. Found by reading | Fixed |
+| 26 | The agent refused cohort statistics, and lost its package's hash in a later study of the same name | Fixed, and tested again |
+| 27 | A study's name could be tested without a token | Fixed, and tested again |
+| 28 | A restore brought back removed members without listing them | It lists them |
+| 29 | A study with a blocked round kept every node not ready, and could not be deleted | It can be deleted |
+| 30 | A program could fill the disk through its standard input; `site exclude` missed an identifier with a blank; `account add` ignored `--study`; two hints lacked it; `site check` failed outside `default` | Fixed |
+
+Not checked: the times of a site's requests for neighboring cohorts beside another study, the noise of score histograms beyond reading their
+clipping, a GPU in the sandbox, and a study's overhead beside others.
