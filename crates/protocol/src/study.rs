@@ -19,6 +19,8 @@ use crate::limits::MAX_STRIPE_COUNT;
 use crate::{Hash, ModelLayout, Settings, StripeIndex, StudyIndex, TimelineId, Version};
 
 pub const DEFAULT_STUDY_NAME: &str = "default";
+/// Request header: the [`StudyInfo::id`] that the request is meant for. A later study with the same name refuses it.
+pub const STUDY_ID_HEADER: &str = "moefed-study-id";
 /// The studies that exist at once, including the default one. Each costs the ledger leader its own heartbeats.
 pub const MAX_STUDY_COUNT: usize = 32;
 

@@ -107,7 +107,7 @@ impl Broker {
             package_hash,
             is_synthetic,
             budget: ProgramBudget::new(study, approved.max_epsilon, synthetic_directory),
-            upstream: Upstream::new(study)?,
+            upstream: Upstream::new(study, root_id)?,
             tracker: RoundTracker::new(root_id, package_hash, is_synthetic, is_differential, activity),
             receipts: Arc::new(Mutex::new(AgentReceipts::new(&study.config, Arc::new(OsFileSystem)))),
         })

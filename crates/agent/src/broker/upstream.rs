@@ -8,6 +8,8 @@ use http::header::{AUTHORIZATION, CONTENT_TYPE};
 use http::{HeaderValue, Request, Response};
 use moefed_client::PackageClient;
 use moefed_platform::{Lane, MaxConnectionCount, TransferProgress, TransportError};
+use moefed_protocol::TimelineId;
+use moefed_protocol::study::STUDY_ID_HEADER;
 
 use super::ProgramRequest;
 use super::routes::FORWARDED_HEADERS;
@@ -21,14 +23,16 @@ pub(super) struct Upstream {
     kit: Arc<Kit>,
     client: PackageClient,
     authorization: HeaderValue,
+    /// That of the approved study. No write reaches a later one with the same name.
+    root_id: TimelineId,
 }
 
 impl Upstream {
-    pub fn new(study: &Study) -> Result<Self> {
+    pub fn new(study: &Study, root_id: TimelineId) -> Result<Self> {
         let authorization = HeaderValue::try_from(format!("Bearer {}", study.config.token.0.trim()));
         let mut authorization = authorization.context("the token contains a control character")?;
         authorization.set_sensitive(true);
-        Ok(Self { kit: study.kit.clone(), client: study.client.clone(), authorization })
+        Ok(Self { kit: study.kit.clone(), client: study.client.clone(), authorization, root_id })
     }
 
     async fn check_address(&self, address: &str) -> Result<(), TransportError> {
@@ -58,6 +62,9 @@ impl Upstream {
         for name in FORWARDED_HEADERS {
             let value = head.headers.iter().find(|header| header.0 == name).and_then(|it| it.1.parse::<u64>().ok());
             builder = value.into_iter().fold(builder, |builder, value| builder.header(name, value));
+        }
+        if head.method.as_str() != "GET" {
+            builder = builder.header(STUDY_ID_HEADER, self.root_id.to_string());
         }
         if !body.is_empty() {
             let content_type = if head.lane == Lane::Bulk { "application/octet-stream" } else { "application/json" };

@@ -27,8 +27,8 @@ use moefed_platform::{HttpsOptions, HttpsTransport, Lane, Link, TransferProgress
 use moefed_protocol::api::{ClusterInfo, FEATURE_LEVEL_HEADER, LOG_INDEX_HEADER, RESTORED_VERSION_HEADER, RoundInfo};
 use moefed_protocol::config::{ConnectionConfig, SiteConfig, Token};
 use moefed_protocol::schedule::{FAILOVER_COUNT_HEADER, LATENESS_HEADER};
-use moefed_protocol::study::format_study_path;
-use moefed_protocol::{FeatureLevel, Hash, NodeId, StripeIndex, Version};
+use moefed_protocol::study::{STUDY_ID_HEADER, format_study_path};
+use moefed_protocol::{FeatureLevel, Hash, NodeId, StripeIndex, TimelineId, Version};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::{Notify, Semaphore};
@@ -63,6 +63,8 @@ pub(crate) struct Connection {
     pub cluster_id: String,
     /// Every request concerns this study.
     pub study: String,
+    /// The id of the named study that the site's results belong to, once it is known.
+    pub study_id: Mutex<Option<TimelineId>>,
     pub token_hash: Hash,
     pub cluster_info_writer: OnceLock<ClusterInfoWriter>,
     transport: Arc<dyn Transport>,
@@ -146,6 +148,7 @@ impl Connection {
             options,
             cluster_id: cluster_id.into(),
             study: study.into(),
+            study_id: Mutex::default(),
             transport,
             authorization,
             token_hash: token.compute_hash(),
@@ -306,6 +309,13 @@ impl Connection {
             .extension(progress);
         if let restored_version @ 1.. = self.restored_version.load(Ordering::Relaxed) {
             builder = builder.header(RESTORED_VERSION_HEADER, restored_version);
+        }
+        // A read is how the site learns of a later study, and its charges belong to all studies.
+        if request.method != http::Method::GET
+            && request.path != "/v1/privacy"
+            && let Some(study_id) = *self.study_id.lock()
+        {
+            builder = builder.header(STUDY_ID_HEADER, study_id.to_string());
         }
         if request.path.starts_with("/v1/submissions") {
             builder = builder.header(FAILOVER_COUNT_HEADER, self.failover_count.load(Ordering::Relaxed));

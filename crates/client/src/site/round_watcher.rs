@@ -93,7 +93,7 @@ impl RoundWatcher {
                 )
             })
         });
-        Ok(Self {
+        let watcher = Self {
             directory_lock: Mutex::new(Some(directory_lock)),
             package_hash: Mutex::default(),
             training_configs: TrainingConfigs::open(study_directory.clone())?,
@@ -114,7 +114,9 @@ impl RoundWatcher {
             directory,
             study_directory,
             version_directory,
-        })
+        };
+        *watcher.connection.study_id.lock() = watcher.get_root_id();
+        Ok(watcher)
     }
 
     pub fn has_position(&self) -> bool {
@@ -244,6 +246,7 @@ impl RoundWatcher {
         };
         let position = run_blocking(write_files).await?;
         (*self.position.lock(), *self.encoding_limits.lock()) = (Some(position), Some(limits));
+        *self.connection.study_id.lock() = self.get_root_id();
         Ok(())
     }
 

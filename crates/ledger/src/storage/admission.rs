@@ -16,7 +16,7 @@ const RETRY_AFTER_MS: u64 = 500;
 type FullNodes = BTreeSet<NodeId>;
 
 impl Ledger {
-    fn is_node_available(&self, node: NodeId) -> bool {
+    pub(super) fn is_node_available(&self, node: NodeId) -> bool {
         let record = &self.nodes[&node];
         !record.is_failed && record.storage.is_none_or(|storage| storage.is_available)
     }

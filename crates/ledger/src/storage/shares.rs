@@ -176,7 +176,8 @@ impl Ledger {
                 ),
                 false => study.import_bytes.1.clone(),
             };
-            for (node, allocation) in allocations {
+            // The last declaration of a node that is down may be that of a disk which was full when it was lost.
+            for (node, allocation) in allocations.into_iter().filter(|(node, _)| self.is_node_available(*node)) {
                 let (required_bytes, share_bytes) = (get_bytes(&required_bytes, &node), allocation.share_bytes);
                 if required_bytes > share_bytes {
                     let (study, node) = (study.get_study_name(), &self.nodes[&node].spec.name);

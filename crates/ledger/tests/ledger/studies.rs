@@ -163,6 +163,16 @@ fn creation_is_refused_below_level_5_beyond_the_limit_and_without_disk_space() {
 }
 
 #[test]
+fn full_disk_of_a_failed_node_does_not_prevent_a_creation() {
+    let mut harness = Harness::with_feature_level(FeatureLevel::V5);
+    harness.declare_storage(0..4, 10_000);
+    harness.declare_storage([4], 1);
+    assert_error(request_study(&mut harness, "sepsis", StudyMembers::default()), ErrorCode::Conflict, "its share");
+    harness.apply(Operation::SetNodeFailed { node: NodeId(4), is_failed: true }).unwrap();
+    request_study(&mut harness, "sepsis", StudyMembers::default()).unwrap();
+}
+
+#[test]
 fn node_leaves_only_when_no_study_has_a_stripe_on_it() {
     let mut harness = Harness::new();
     let removal = AdminAction::RemoveNode { name: "node-0".into() };

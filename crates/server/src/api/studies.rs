@@ -14,7 +14,7 @@ use moefed_platform::process::{generate_random_u64, get_unix_millis};
 use moefed_protocol::backup::choose_first_version;
 use moefed_protocol::limits::MAX_GENESIS_BYTES;
 use moefed_protocol::private_settings::flatten_private_settings;
-use moefed_protocol::study::{DEFAULT_STUDY_NAME, NewStudy, StudyInfo, StudySource, parse_study_path};
+use moefed_protocol::study::{DEFAULT_STUDY_NAME, NewStudy, STUDY_ID_HEADER, StudyInfo, StudySource, parse_study_path};
 use moefed_protocol::{ApiError, Hash, TimelineId, Version};
 use tokio::time::timeout;
 use tower_service::Service;
@@ -92,10 +92,16 @@ impl Dispatcher {
             return Ok(self.default_router.clone());
         }
         let (ledger, token_hash) = (&self.context.ledger, Hash::compute(parse_bearer_token(parts)?.as_bytes()));
+        let expected_id = parts.headers.get(STUDY_ID_HEADER).cloned();
         let find_index = |cluster: &Ledger| {
             let account = cluster.authenticate_token(&token_hash)?;
             let study = cluster.find_study(name).filter(|(_, study)| study.is_member(account));
-            study.map(|(index, _)| index).ok_or_else(|| create_study_error(account, name))
+            let (index, study) = study.ok_or_else(|| create_study_error(account, name))?;
+            if expected_id.as_ref().is_some_and(|id| *id != study.get_ancestry().get_root().id.to_string()) {
+                let remedy = "open the site again, with the new study's model";
+                return Err(ApiError::invalid_input(format!("study {name} was deleted and created again: {remedy}")));
+            }
+            Ok(index)
         };
         let index = match ledger.read(find_index) {
             Ok(index) => index,

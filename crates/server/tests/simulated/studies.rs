@@ -7,6 +7,7 @@ use futures::future::join_all;
 use moefed_client::{BackupDirectory, Predecessor};
 use moefed_platform::simulation::run_simulation;
 use moefed_protocol::admin::{AccountSpec, AdminAction, Role};
+use moefed_protocol::evaluation::{MetricReport, ReportStatus};
 use moefed_protocol::status::ClusterStatus;
 use moefed_protocol::study::{StudyInfo, StudyMembers};
 use moefed_protocol::{ErrorCode, Hash, Version};
@@ -194,6 +195,27 @@ fn study_can_be_deleted_during_its_requests_and_its_name_starts_again_at_version
             assert_eq!((code, deletion.is_ok()), (Some(ErrorCode::NotFound), true));
         }
         assert_eq!(cluster.wait_until_ready().await.problems, Vec::<String>::new());
+    });
+}
+
+#[test]
+fn metrics_of_a_deleted_study_do_not_reach_the_next_one_with_its_name() {
+    run_with_cluster(ClusterOptions::default(), async |cluster| {
+        let report = MetricReport { record_count: 100, metrics: [("loss".into(), 0.5)].into(), ..Default::default() };
+        let study = cluster.create_study("sepsis", StudyMembers::default()).await;
+        let site = study.open_site(0).await;
+        site.sync(None).await.unwrap();
+        assert_eq!(site.report_metrics(report.clone()).await.unwrap(), ReportStatus::Accepted);
+        study.admin.finish_study().await.unwrap();
+        cluster.admin.delete_study(&study.admin.get_study().await.unwrap()).await.unwrap();
+
+        let next_study = cluster.create_study("sepsis", StudyMembers::default()).await;
+        let error = site.report_metrics(report.clone()).await.unwrap_err();
+        assert!(error.to_string().contains("deleted and created again"), "{error}");
+        let site = site.join_current_study().await.unwrap();
+        assert_eq!(site.list_evaluations(Default::default()).await.unwrap().versions.len(), 0);
+        assert_eq!(site.report_metrics(report).await.unwrap(), ReportStatus::Accepted);
+        next_study.run_round().await;
     });
 }
 
