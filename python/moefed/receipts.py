@@ -34,7 +34,7 @@ NEXT_STEPS = {
     None: "Wait for the next version and train on it.",
     RefusalReason.DUPLICATE: "An earlier submission for this base counts (see `original`). Train on the next version.",
     RefusalReason.UNKNOWN_BASE: "Sync, and pass the version of that snapshot as base_version.",
-    RefusalReason.STALE_BASE: "Sync and train again. If this repeats, train for less time or upload fewer experts.",
+    RefusalReason.STALE_BASE: "The base is too old, or the operator reverted it. Sync and train again.",
     RefusalReason.SUPERSEDED: "A later submission for this base replaced this one. Use that submission's receipt.",
     RefusalReason.EXPIRED: "The upload outlasted its base. Sync, train again, and upload fewer experts.",
     RefusalReason.OUTLIER: "Check the training and the counts (see `outlier`). If they are right, tell the operator.",

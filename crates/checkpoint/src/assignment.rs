@@ -149,8 +149,8 @@ impl Checkpoint {
                 tensor.shape
             ),
             None => "make a dense model sparse with moefed.torch.upcycle, name the tensors experts.<index>.* and \
-                     gate.*, or pass a layout file with --layout that gives \
-                     them the role expert, or fused_experts if an expert is one index on axis 0, as in Doge's tables"
+                     gate.* after any prefix, or pass a layout file with --layout that gives them the role expert, or \
+                     fused_experts if an expert is one index on a tensor's axis 0"
                 .into(),
         }
     }

@@ -4,7 +4,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use moefed_client::ListedReceipt;
 use moefed_protocol::Settings;
-use moefed_protocol::admin::AdminAction;
+use moefed_protocol::admin::{ActionRecord, AdminAction};
 use serde::Serialize;
 
 pub fn format_table<const N: usize>(header: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
@@ -86,6 +86,24 @@ pub fn list_settings(settings: &Settings) -> [[String; 2]; 16] {
         ("reservations", format_reservations(settings)),
     ]
     .map(|(name, value)| [name.to_owned(), value])
+}
+
+/// Returns the time, the operator and the action of each record. An update of the settings names only those that differ
+/// from the previous update, or at first from the defaults.
+pub fn format_action_rows(records: &[ActionRecord]) -> impl Iterator<Item = [String; 3]> {
+    let mut previous_settings = list_settings(&Settings::default());
+    records.iter().map(move |record| {
+        let mut description = describe_action(&record.action);
+        if let AdminAction::UpdateSettings { settings } = &record.action {
+            let settings = list_settings(settings);
+            let changes = Vec::from_iter(settings.iter().filter(|setting| !previous_settings.contains(setting)));
+            if !changes.is_empty() {
+                description = format!("set {}", format_list(changes.iter().map(|setting| setting.join("="))));
+            }
+            previous_settings = settings;
+        }
+        [format_time(record.time_ms), record.operator.clone(), description]
+    })
 }
 
 pub fn describe_action(action: &AdminAction) -> String {

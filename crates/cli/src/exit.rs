@@ -36,10 +36,16 @@ pub fn create_error(status: ExitStatus, message: impl Display) -> anyhow::Error 
     CommandError { status, message: message.to_string() }.into()
 }
 
+/// Like `{error:#}`, but omits a cause with which the previous message already ends.
+fn describe_causes(error: &anyhow::Error) -> String {
+    let causes = error.chain().skip(1).map(|cause| format!(": {cause}"));
+    causes.fold(error.to_string(), |message, cause| if message.ends_with(&cause) { message } else { message + &cause })
+}
+
 /// Prints `error` to standard error and, if `is_json`, to standard output too. Returns its exit status.
 pub fn report_error(error: &anyhow::Error, is_json: bool, mut stderr: impl Write) -> ExitStatus {
     let status = get_exit_status(error);
-    let message = format!("{error:#}");
+    let message = describe_causes(error);
     let message = message.trim_start_matches("error: ").trim_end();
     let _ = stderr.write_all(format!("error: {message}\n").as_bytes());
     if is_json {

@@ -134,6 +134,7 @@ fn summarize_ledger(context: &NodeContext, ledger: &Ledger, probes: &NodeProbes)
 }
 
 fn list_node_statuses(ledger: &Ledger, probes: &NodeProbes, voters: &BTreeSet<NodeId>) -> Vec<NodeStatus> {
+    let has_members = ledger.iterate_nodes().next().is_some();
     let statuses = probes.0.values().map(|(spec, result)| {
         let (probe, record) = (result.as_ref().ok(), ledger.iterate_nodes().find(|record| record.spec.id == spec.id));
         NodeStatus {
@@ -143,7 +144,7 @@ fn list_node_statuses(ledger: &Ledger, probes: &NodeProbes, voters: &BTreeSet<No
             is_reachable: probe.is_some(),
             ready: probe.is_some_and(Probe::is_ready),
             is_voter: voters.contains(&spec.id),
-            is_draining: record.is_none_or(|record| record.state != moefed_ledger::NodeState::Active),
+            is_draining: record.map_or(has_members, |record| record.state != moefed_ledger::NodeState::Active),
             stripe_count: 0,
             led_stripe_count: 0,
             capacity: probe.map(|probe| probe.report.capacity),

@@ -2,6 +2,7 @@
 
 import json
 import re
+import socket
 import subprocess
 import time
 
@@ -15,6 +16,7 @@ from system.harness import (
     measure_wait,
     run_command,
     run_shell,
+    wait_until,
 )
 from system.harness.constant_submissions import TIMEOUT_SECONDS, create_submission, get_json
 
@@ -95,3 +97,28 @@ def test_status_recommends_only_retained_version():
     [version] = re.findall(r"moefed model revert --version (\d+)", cluster.run_command("status").text)
     result = cluster.run_command("model", "revert", "--version", version)
     assert not result.returncode, f"the recommended revert to version {version} exits with {result.returncode}"
+
+
+def test_status_before_initialization_shows_no_drain_and_no_upgrade():
+    cluster = Cluster()
+    cluster.wipe_nodes()
+    cluster.stop_nodes("n2")
+    wait_until(lambda: sum(node["is_reachable"] for node in cluster.get_status()["nodes"]) == 2)
+    text = cluster.run_command("status").text
+    assert "create the cluster" in text and "draining" not in text and "Upgrade" not in text
+
+
+def test_error_names_its_cause_once():
+    cluster = Cluster()
+    node = cluster.nodes[0]
+    cluster.stop_nodes(node.name)
+    with socket.create_server(("127.0.0.1", node.api_port)):
+        assert cluster.run_command("node", "--config", node.config_path).text.count("Address already in use") == 1
+
+
+def test_actions_name_only_the_changed_settings():
+    cluster = Cluster()
+    for options in ["--retained-rounds=9"], ["--site-token-cap=10"]:
+        cluster.request_json("settings", "set", *options)
+    actions = re.findall(r"operator +(set .*)", cluster.run_command("actions").text)
+    assert actions == ["set retained_rounds=9", "set site_token_cap=10"]

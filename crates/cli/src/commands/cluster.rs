@@ -135,7 +135,9 @@ fn provision_cluster(
     if Deployment::is_initialized(&directory)
         && Deployment::open(&directory)?.get_description().settings != description.settings
     {
-        tracing::warn!("[settings] has changed, but applies only at `cluster init`: run `moefed settings set`");
+        tracing::warn!(
+            "[settings] has changed, but applies only at `cluster init` and `study start`; for a running study, use `moefed settings set`"
+        );
     }
     if let Some(warning) = moefed_provision::describe_zone_imbalance(&description.nodes) {
         tracing::warn!("{warning}");

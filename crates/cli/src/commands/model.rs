@@ -140,7 +140,7 @@ async fn revert_model(context: &Context, admin: &AdminOptions, target: VersionSe
     let publication = client.wait_for_publication(version).await;
     publication.with_context(|| format!("the revert is recorded, and will be published as version {version}"))?;
     context.print_result(&json!({"version": version, "reverted_to": target}), || {
-        format!("Published the weights of version {target} as version {version}.")
+        format!("Published the weights of version {target} as version {version}. Sites lose the step that they have begun, even if it is charged.")
     })?;
     Ok(ExitStatus::Success)
 }

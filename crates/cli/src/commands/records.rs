@@ -7,7 +7,7 @@ use serde_json::json;
 
 use crate::admin_options::AdminOptions;
 use crate::context::Context;
-use crate::describe::{describe_action, format_receipts, format_table, format_time};
+use crate::describe::{format_action_rows, format_receipts, format_table};
 use crate::exit::ExitStatus;
 
 /// List the verdicts on a site's submissions
@@ -50,10 +50,7 @@ impl ActionsCommand {
     pub async fn run(self, context: &Context) -> Result<ExitStatus> {
         let records = self.admin.read_with_either_role(context, async |client| client.list_actions().await).await?;
         context.print_result(&json!({"actions": records}), || {
-            let rows = records
-                .iter()
-                .map(|record| [format_time(record.time_ms), record.operator.clone(), describe_action(&record.action)]);
-            format_table(["TIME", "OPERATOR", "ACTION"], rows)
+            format_table(["TIME", "OPERATOR", "ACTION"], format_action_rows(&records))
         })?;
         Ok(ExitStatus::Success)
     }

@@ -54,6 +54,7 @@ fn format_status(status: &ClusterStatus) -> String {
     let supported_level = status.nodes.iter().filter_map(|node| node.feature_level).max();
     if let Some((level, supported_level)) = status.feature_level.zip(supported_level)
         && level < supported_level
+        && status.ledger_leader.is_some()
     {
         let awaited_nodes = status.nodes.iter().filter(|node| node.feature_level < Some(supported_level));
         let names = format_list(awaited_nodes.map(|node| &node.name));

@@ -39,6 +39,8 @@ pub enum StudyCommand {
         members: MemberOptions,
     },
     /// Publish the open round, refuse further submissions and end the sites' loops; `round resume` reopens the study
+    ///
+    /// A private step that arrives later is refused, and stays charged.
     #[command(after_help = "Example:\n  moefed study finish --config admin.toml")]
     Finish(AdminOptions),
     Restore(StudyRestoreCommand),

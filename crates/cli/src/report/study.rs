@@ -18,7 +18,7 @@ use super::{OutputOptions, add_mode_limits, create_page, shorten_hash};
 use crate::admin_options::AdminOptions;
 use crate::commands::VersionSelector;
 use crate::context::Context;
-use crate::describe::{describe_action, format_list, format_optional, format_time};
+use crate::describe::{format_action_rows, format_list, format_optional, format_time};
 use crate::exit::ExitStatus;
 
 const RECORD_CONCURRENCY: usize = 8;
@@ -260,9 +260,7 @@ impl StudyReport {
         );
 
         page.add_heading("Operators' actions");
-        let rows =
-            self.actions.iter().map(|it| [format_time(it.time_ms), it.operator.clone(), describe_action(&it.action)]);
-        page.add_table(["Time", "Operator", "Action"], rows, "None.");
+        page.add_table(["Time", "Operator", "Action"], format_action_rows(&self.actions), "None.");
         page
     }
 }

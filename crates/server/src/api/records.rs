@@ -206,8 +206,12 @@ pub(super) async fn load_round_record(context: &NodeContext, round: Version) -> 
 }
 
 async fn check_retained(context: &NodeContext, id: SubmissionId) -> Result<(), ApiError> {
-    let create_error =
-        || ApiError::new(ErrorCode::Released, format!("submission {id} is unknown, or its chunks have been released"));
+    let create_error = || {
+        ApiError::new(
+            ErrorCode::Released,
+            format!("submission {id} is unknown, or its chunks have been released after retained_rounds"),
+        )
+    };
     context
         .ledger
         .read_or_catch_up(|ledger| ledger.is_submission_retained(&id).then_some(()).ok_or_else(create_error))

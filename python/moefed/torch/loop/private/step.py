@@ -126,8 +126,9 @@ class PrivateStep:
             # The release time has followed from a census of this step, so that is charged, and kept for the next.
             charge.store_estimates(estimates.encode_json())
             return self._skip_step(
-                "The patients' passes ended too late for any round that would accept the step. Limit each patient's "
-                "records, or ask for longer rounds.",
+                "No round would accept the step: the operator has finished the study or reverted the model, or the "
+                "patients' passes ended too late. For the latter, limit each patient's records, or ask for longer "
+                "rounds.",
                 charge if census.has_run else None,
             )
         try:
