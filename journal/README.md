@@ -112,6 +112,7 @@ One file for each design decision: the problem, the options with their measureme
 - [backup-damage](backup-damage.md): Backups beside foreign files, other backups and damage
 - [dashboard](dashboard.md): A dashboard that is never wrong about the past or the present
 - [dashboard-alarms](dashboard-alarms.md): One test for the dashboard's alarms
+- [studies](studies.md): Several studies on one cluster
 
 ## Performance
 
