@@ -162,7 +162,7 @@ A study that opens after another has planned its round can make that one round l
 | 5 of the first 60 | A cluster with full disks refuses a new study | Correct. The simulated operator repeats the command |
 | 4 of the first 60 | An interrupted import keeps its stripes on a lost or drained node | The simulated operator deletes that study |
 | 189 | Three seconds after a full disk, a study's share was still too small to retain its last round, so the final audit failed | That release is documented. This mode accepts it in seeds that fill disks; the checker still recomputes the version |
-| 778 | A node was destroyed while its disk was full, and a new study was refused for lack of space from then on | Unavailable nodes are no longer checked. A ledger test covers it; the seed was not run again |
+| 778 | A node was destroyed while its disk was full, and a new study was refused for lack of space from then on | Unavailable nodes are no longer checked. A ledger test covers it. The seed passes at 1e2540e4, where its schedule may differ |
 | 910 | With two nodes' links broken, one study's first acknowledgement took 5.0 s, against a limit of 5 | Open |
 
 A study's p99 overhead on the simulation's clock, where CPUs take no time: five nodes, 12 sites in each study, the same deadlines, 144 samples a cell.
