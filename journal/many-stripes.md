@@ -30,6 +30,14 @@ With 400 sites the payloads of sealed chunk segments were discarded and the scru
 | The sets, and the collection of hashes; 8 sites of 2,000 experts | 1.95 | 1.70 |
 | The same build in its second round, whose bases are cached | 1.13 | 0.88 |
 
+| 12 nodes, 73,752 stripes, 8 sites of 1,500 experts: each run's first round | Close to publication, seconds | Mean CPU seconds |
+|---|---|---|
+| 565a8f95, release build | 4.20, 2.63, 0.83 | 1.53, 1.43, 1.35 |
+| Now, development build | 1.40, 1.15 | 0.79, 0.78 |
+| Now, release build of b4894b00 | 0.58, 0.43, 0.34 | 0.55, 0.62, 0.58 |
+
+The runs of 565a8f95 alternated with the others, but not one for one. The whole row, with 400 sites on 12 nodes, needs 59 GB a round and was not run on this machine.
+
 - **Sets.** The close built a set for each stripe, by visiting all 4.8 million chunks on one thread, and searched it three times for each chunk. The stripes of an
   expert have the same contributors, so there is now one shared set for each expert, from the 400,000 counts. A sum that equals it needs one pass.
 - **Hashes.** While the leader waited for one node, all others repeated their whole reports every 50 ms. A repeated request now names the undecided stripes.
@@ -60,6 +68,11 @@ Leaving the index of published rounds in the segments' footers would save about 
 The placement stores each distinct value once (`StripeTable`), which takes 4 bytes for a stripe instead of 112. Its encoding is unchanged. The controller, the status and the metrics
 asked about every stripe under the ledger's lock, and now ask about each distinct placement. The repair scan visits only the versions that may lack weights.
 
+**DeepSeek-V3's 1,247,256 stripes on 12 nodes,** with a release build and 3 sites of 100 experts: the import took 217 s, and two rounds were published 0.31 and 0.35 s after
+their closes. The largest node had 0.62 to 0.86 GB, and a peak of 1.11 GB at the creation. That run was not audited. With a quarter of the stripes,
+`moefed simulate --workload meridale --private --nodes 12 --sites 3 --experts 14848 --site-experts 100 --expert-bytes 10752 --gate-bytes 12288 --stripe-bytes 512 --rounds 2 --close-early --no-training --round-duration 30m`
+verified both versions. A development build did not create the full-size cluster within the command's timeout of a minute, at a load of about 60. Its logs were not kept.
+
 **Not solved:** each retained version costs every node 32 bytes for each stripe of the model, and about 115 for each changed stripe that it holds. With the default series of about 26
 versions, DeepSeek-V3 takes 1.0 GB and up to 0.9 GB more (calculated). Such a version has 2.7 TB, so its operator must shorten `version_history` anyway.
 
@@ -78,7 +91,7 @@ When 400 sites change nearly all experts, the difference gains nothing. A privat
 
 The dashboard polled each expert's contributors and each round's whole record. It now gets totals, one expert's contributors, and summaries. With 6,000 sites and 14,848 experts,
 headless Chromium received 0.56 MB/s and held 19,000 elements. A rendering took at most 0.33 s, and a selection showed after 0.55 s. The page was busy for 49% of the time, so a rendering
-now waits six times as long as the last one took.
+now waits six times as long as the last one took. It was then busy for 14%.
 
 The status computed its advice at every request, from a dense matrix of sites and experts: 712 MB at that size (calculated). It now does so once a round, from the counts.
 
