@@ -241,6 +241,8 @@ The reader's own two changes in `promises` were then read by another model, whic
 | `promises`: `check_data_minimization` | A manifest may have `package_hash` |
 | `cli`: `mean_is_marked_where_a_large_site_leaves_...` | It passes the two further arguments of `listMeans`. Its data and its expectation stay |
 | `server`: `study_that_pins_every_version_...` | It audited every round of the study that fills its share, but the publication that fills it releases that round's chunks, as on a full disk. Only the last round may now be released. Every round must also change the weights and be the receipt's |
+| `test_full_log_replaces_its_older_half_by_totals` | It filled the log with copies of one line, which the reader now lists once, as retries that another study's lines may separate. Each line has its own nonce. The sizes and the assertions stay |
+| `test_inspect_shows_each_role_and_guesses_nothing` | The default layout no longer refuses Qwen's names. It must ask for `--backbone` too, and then give the same roles as the preset |
 
 ### Second reading
 

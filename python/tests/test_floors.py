@@ -1,5 +1,6 @@
 """What the privacy floors withhold, carry and log, through the PyTorch loop, the NumPy API and the CLI."""
 
+import itertools
 import json
 import re
 import subprocess
@@ -304,11 +305,13 @@ def test_record_counts_apply_the_floors_to_the_callers_deltas(cluster, tmp_path,
 def test_full_log_replaces_its_older_half_by_totals(cluster):
     train_round(cluster, {0: range(64), 1: range(5)})
     [path] = cluster.directory.rglob("privacy-log.jsonl")
-    padded_line = path.read_bytes().rstrip().ljust(4 << 20) + b"\n"
+    first_entry, nonces = json.loads(path.read_bytes()), itertools.count()
     for line_count in (32, 16):
         cluster.close_round()
         with path.open("ab") as log:
-            log.write(line_count * padded_line)
+            # Lines with the same nonce are retries of one submission.
+            for nonce in itertools.islice(nonces, line_count):
+                log.write(json.dumps(first_entry | {"nonce": nonce}).encode().ljust(4 << 20) + b"\n")
         train_round(cluster, {2: range(64)})
         assert 64 << 20 <= path.stat().st_size < 72 << 20
     log = json.loads(run_site_command(cluster, "log", "--json"))

@@ -201,11 +201,13 @@ def test_inspect_shows_each_role_and_guesses_nothing(tmp_path):
     def run_inspect(*options):
         return subprocess.run([find_binary(), "model", "inspect", tmp_path, *options], capture_output=True, text=True)
 
-    for options, expected_text in (((), "--preset qwen-moe"), (("--preset=qwen-moe",), "--backbone frozen")):
+    for options in ((), ("--preset=qwen-moe",)):
         result = run_inspect(*options)
-        assert result.returncode == 2 and expected_text in result.stderr
+        assert result.returncode == 2 and "--backbone frozen" in result.stderr
     report = json.loads(run_inspect("--preset=qwen-moe", "--backbone=frozen", "--json").stdout)
     roles = {tensor["name"]: tensor["role"] for tensor in report["tensors"]}
+    default_report = json.loads(run_inspect("--backbone=frozen", "--json").stdout)
+    assert {tensor["name"]: tensor["role"] for tensor in default_report["tensors"]} == roles
     assert roles.keys() == load_file(tmp_path / "model.safetensors").keys()
     assert roles["model.layers.1.mlp.experts.2.gate_proj.weight"] == {"kind": "expert", "expert": 6}
     assert roles["model.layers.1.mlp.shared_expert_gate.weight"] == {"kind": "frozen"}
