@@ -99,15 +99,16 @@ impl Shard {
         self.replica.peers.call_node(node, &PROBE_BLOBS, &probe).await
     }
 
-    /// Returns whether a holder lacks some weights of `version`, and no holder that answers has them. Fails if no
-    /// holder of some stripe answers, or if the verification is unfinished. The caller has waited for a read barrier.
+    /// Returns whether a replica lacks some weights of `version`, and no holder that answers has them. Fails if no
+    /// replica of some stripe answers, or if the verification is unfinished. The caller has waited for a read barrier.
     pub(crate) async fn has_missing_weights(&self, version: Version) -> Result<bool, ApiError> {
         let (peers, mut blobs_by_node) = (&self.replica.peers, BTreeMap::<NodeId, Vec<BlobId>>::new());
-        let mut unconfirmed_stripes = BTreeSet::new();
+        let (mut unconfirmed_stripes, mut replicas) = (BTreeSet::new(), BTreeSet::new());
         self.rounds.ledger.read(|ledger| {
             let Some(hashes) = ledger.get_version(version) else { return };
             for (stripe, placement) in ledger.get_placement().iterate_stripes() {
                 unconfirmed_stripes.insert(stripe);
+                replicas.extend(placement.replicas.iter().map(|node| (stripe, *node)));
                 for node in placement.iterate_holders().filter(|node| !peers.is_down(*node)) {
                     blobs_by_node.entry(node).or_default().push(BlobId::for_weights(stripe, hashes[stripe.to_usize()]));
                 }
@@ -123,16 +124,18 @@ impl Shard {
         });
         let mut calls = FuturesUnordered::from_iter(
             (blobs_by_node.into_iter())
-                .map(|(node, blobs)| async move { (self.probe_node(node, &blobs).await, blobs) }),
+                .map(|(node, blobs)| async move { (node, self.probe_node(node, &blobs).await, blobs) }),
         );
         let (mut absent_stripes, mut unread_stripes) = (BTreeSet::new(), BTreeSet::new());
         while !unconfirmed_stripes.is_empty()
-            && let Some((result, blobs)) = calls.next().await
+            && let Some((node, result, blobs)) = calls.next().await
         {
             let Ok(answers) = result else { continue };
             for (blob, answer) in blobs.into_iter().zip(answers) {
                 match answer {
                     Some(true) => unconfirmed_stripes.remove(&blob.stripe),
+                    // A substitute or an incoming node may not have fetched the blob yet.
+                    Some(false) if !replicas.contains(&(blob.stripe, node)) => continue,
                     Some(false) => absent_stripes.insert(blob.stripe),
                     None => unread_stripes.insert(blob.stripe),
                 };

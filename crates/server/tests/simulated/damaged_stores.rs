@@ -342,6 +342,20 @@ fn revert_does_not_count_a_replica_that_has_not_answered() {
 }
 
 #[test]
+fn revert_does_not_take_an_empty_substitute_for_lost_weights() {
+    run_with_cluster(ClusterOptions { node_count: 6, ..Default::default() }, async |cluster| {
+        cluster.wait_until_ready().await;
+        // The last replica is not yet unavailable when the substitutes are chosen, but they cannot fetch from it.
+        (3..5).for_each(|index| cluster.crash_node(index));
+        sleep(Duration::from_millis(300)).await;
+        cluster.crash_node(5);
+        cluster.wait_for_problem("have substitutes").await;
+        let result = request_action(&cluster.get_node(0), 1, AdminAction::RevertModel { version: Version(0) }).await;
+        assert_eq!(result.unwrap_err().code, ErrorCode::Unavailable);
+    });
+}
+
+#[test]
 fn revert_needs_one_replica_with_an_intact_payload() {
     for (corrupt_count, expected_code) in [(2, None), (3, Some(ErrorCode::Conflict))] {
         run_with_cluster(create_options(3), async |cluster| {
