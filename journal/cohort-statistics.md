@@ -28,6 +28,20 @@ Its identity is the name and the definition. Comparing the cohort with the earli
 I had not expected statistics to harm later evaluations. Spending 2% moves every patient from the cost level 0.99 to 0.495, which by calculation
 adds up to 41% to an evaluation's noise. There are now levels at 0.88 and 0.44.
 
+## A cost that patients cannot pay
+
+A patient's weight is the square root of the paid cost over the charge's `max_cost`. A study's reservation capped the first and not the second, so the fourth
+open study counted 5,000 new patients as 3,220, with a standard error of 9. A study's limit did the same to returning patients.
+
+| Option | Result |
+|---|---|
+| Cap `max_cost` by a new patient's reserved amount | The second call still gives returning patients a weight of 0.71 (calculated) |
+| Reserve the statistics' cost | The three other studies have left 1/8, and the call costs 0.15 |
+| Cap it by the amount of a patient who was in every charge (chosen) | That amount is public, and each reservation now has it. The noise grows and is declared |
+
+If that patient has under 1/64 of the cost, the cap is a new patient's, or one exhausted cohort would leave only noise for every later one. The site then warns.
+An evaluation's `max_cost` has the new patient's cap, and its `min_cost` now accounts for the reservation and the held charges, so unequal costs make it measure a common one.
+
 ## The AUROC's estimator
 
 `experiments/score_histograms/estimators.py` draws 1,000 studies (200 at 400 sites) with a true AUROC of 0.85, ten unequal bins, and the default noise of

@@ -5,6 +5,7 @@ import math
 import subprocess
 import sys
 from collections import UserDict
+from contextlib import ExitStack
 
 import numpy as np
 import pytest
@@ -147,6 +148,24 @@ def test_each_study_pays_for_its_own_statistics_even_under_a_deleted_name(privat
     report = run_site_command(private_cluster, "report")
     assert [release["study"] for release in report["releases"]] == ["sepsis"] * 2
     assert report["study_epsilons"]["sepsis"] == report["max_epsilon"] and "not compared" in report["warnings"][0]
+
+
+def test_counts_are_unbiased_if_other_open_studies_have_reserved_the_budget(private_cluster, tmp_path, caplog):
+    config_path, patients = remove_noise(private_cluster), dict.fromkeys(range(5000))
+    for study in "abc":
+        private_cluster.run_command("study", "create", study, "--model", tmp_path / "initial.safetensors")
+    with ExitStack() as stack:
+        for study in ("default", *"abc"):
+            site = stack.enter_context(moefed.Site(config_path, study=study))
+            site.get_round()
+            site._native_site.witness_charges()
+        for prefix in ("new", "returning"):
+            statistics = {f"{prefix}-{index}": Count() for index in range(30)}
+            site.report_statistics(patients, statistics, release_seconds=0.05)
+    results = read_results(private_cluster, "--study=c")
+    assert [result["rows"][0]["value"] for result in results.values()] == pytest.approx([5000] * 60, abs=1)
+    assert results["returning-0"]["deviation"] == pytest.approx(math.sqrt(2) * results["new-0"]["deviation"], rel=1e-3)
+    assert "the statistics have 1.55 times the noise" in caplog.text
 
 
 def test_statistics_are_refused_while_a_step_waits_for_its_release(start_cluster):

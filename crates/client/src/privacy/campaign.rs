@@ -21,6 +21,8 @@ const FIRST_STEP_UNITS: u32 = 5;
 const BASE_FIRST_STEP_UNITS: u32 = 3;
 /// A small site may spend up to this multiple on its first step, to measure which experts it uses.
 pub(super) const MAX_FIRST_STEP_FACTOR: u32 = 3;
+/// Statistics lower their cost by up to this factor, so that all patients can pay it. The noise grows by its square root.
+const MAX_STATISTICS_COST_DIVISOR: Cost = 64;
 const CAMPAIGN_INTERVAL_MS: u64 = 90 * 24 * 3_600_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,7 +30,7 @@ const CAMPAIGN_INTERVAL_MS: u64 = 90 * 24 * 3_600_000;
 pub enum ChargeKind {
     Step,
     Evaluation,
-    /// Outside any campaign. It costs `budget_share` of the whole budget, or what the patient has left.
+    /// Outside any campaign. It costs `budget_share` of the whole budget, or less after `CostRule::limit_max_cost`.
     Statistics,
 }
 
@@ -123,6 +125,22 @@ pub(super) struct CostRule {
 impl CostRule {
     fn new(budget: Cost, share: f64, share_of_remainder: Option<f64>) -> Self {
         Self { max_cost: ((budget as f64 * share) as Cost).max(1), share_of_remainder }
+    }
+
+    /// A patient who pays less than `max_cost` has a weight below 1, which biases a count. This lowers `max_cost`, and so
+    /// adds noise instead. The arguments must not depend on the patients: they are what the study may charge a new
+    /// patient, and one who was in every earlier charge.
+    pub fn limit_max_cost(self, kind: ChargeKind, new_patient_limit: Cost, max_spender_limit: Cost) -> Self {
+        let max_cost = self.max_cost.min(new_patient_limit);
+        let max_cost = match kind {
+            ChargeKind::Step => self.max_cost,
+            ChargeKind::Statistics if max_spender_limit > max_cost / MAX_STATISTICS_COST_DIVISOR => {
+                max_cost.min(max_spender_limit)
+            }
+            // An evaluation measures the returning patients' costs. Statistics treat these patients as exhausted.
+            ChargeKind::Evaluation | ChargeKind::Statistics => max_cost,
+        };
+        Self { max_cost: max_cost.max(1), ..self }
     }
 
     pub fn compute_cost(&self, remaining_budget: Cost) -> Cost {

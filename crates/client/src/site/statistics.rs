@@ -14,7 +14,7 @@ use crate::evaluations::send_report;
 use crate::privacy::{Charge, ChargeKind, ChargeTerms, ChargedStatistics, Release, sum_values};
 use crate::{ClientError, Result};
 
-/// A study's reservation covers this share of a new patient's budget even beside another study's.
+/// Of one call. Beside several other studies, the study's reservation may cover less.
 const MAX_BUDGET_SHARE: f64 = 0.25;
 
 pub type StatisticDefinitions = BTreeMap<String, StatisticDefinition>;
@@ -71,7 +71,20 @@ impl Site {
         }
         let (kind, base_version, campaign_id) = (ChargeKind::Statistics, Version(0), Default::default());
         let terms = ChargeTerms { kind, base_version, campaign_id, budget_share: total_share, period_ms: 0 };
-        self.plan_charge(terms, identifiers).await
+        let charge = self.plan_charge(terms, identifiers).await?;
+        if let Some(Charge { budget, max_cost, min_cost, .. }) = charge {
+            let noise_factor = (budget as f64 * total_share / max_cost as f64).sqrt();
+            if noise_factor > 1.01 {
+                tracing::warn!(
+                    "the statistics have {noise_factor:.2} times the noise of budget_share {budget_share}, because \
+                     earlier charges and the site's other open studies leave less of the patients' budgets"
+                );
+            }
+            if min_cost < max_cost {
+                tracing::warn!("the statistics omit patients with an exhausted budget, or count them as a fraction");
+            }
+        }
+        Ok(charge)
     }
 
     /// Commits `charge` for the noisy sums of `values`, which has a value for each of its patients under each name.

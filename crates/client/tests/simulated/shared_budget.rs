@@ -136,6 +136,47 @@ fn totals_of_two_concurrent_campaigns_match_an_independent_accountant() {
     }
 }
 
+#[test]
+fn statistics_give_new_and_returning_patients_a_weight_of_one_under_reservations_and_limits() {
+    for (other_studies, max_epsilon) in [(&STUDIES[..2], None), (&[], Some(3.0)), (&STUDIES[..2], Some(7.0))] {
+        run_with_studies(async |_cluster, north| {
+            let mut sites = Vec::new();
+            for study in other_studies.iter().chain(&["stroke"]) {
+                sites.push(open_study(&north, study, max_epsilon).await.unwrap());
+                sites.last().unwrap().witness_charges().await.unwrap();
+            }
+            let (site, mut max_costs) = (sites.last().unwrap(), Vec::new());
+            for index in 0..5 {
+                site.witness_charges().await.unwrap();
+                let (terms, new_patient) = (create_terms(ChargeKind::Statistics, 0, 0.24), format!("new-{index}"));
+                let charge = plan_charge(site, terms, &["ada", &new_patient]).await.unwrap().unwrap();
+                assert_eq!(charge.costs, [charge.max_cost; 2], "charge {index} with max_epsilon {max_epsilon:?}");
+                max_costs.push(charge.max_cost as f64 / charge.budget as f64);
+                finish_charge(site, charge).await.unwrap();
+            }
+            assert!(max_costs[0] > 0.12 && (0.005..0.05).contains(&max_costs[4]), "{max_costs:?}");
+        });
+    }
+}
+
+#[test]
+fn cost_range_of_an_evaluation_accounts_for_the_reservation() {
+    run_with_studies(async |_cluster, north| {
+        let mut sites = Vec::new();
+        for study in STUDIES {
+            sites.push(open_study(&north, study, None).await.unwrap());
+            sites.last().unwrap().witness_charges().await.unwrap();
+        }
+        // The statistics use all but 0.005 of the reservation of 1/8, and are still held.
+        let statistics = plan_charge(&sites[2], create_terms(ChargeKind::Statistics, 0, 0.12), &["ada"]).await;
+        sites[2].charge_absence(statistics.unwrap().unwrap()).await.unwrap();
+        let terms = create_terms(ChargeKind::Evaluation, 0, 0.5);
+        let charge = plan_charge(&sites[2], terms, &["ada", "bob"]).await.unwrap().unwrap();
+        assert_eq!(charge.costs, [charge.min_cost, charge.max_cost]);
+        assert!(charge.min_cost < charge.max_cost / 2);
+    });
+}
+
 /// Everything that a study's round can observe, while another study either has or has not finished its passes.
 #[test]
 fn costs_and_requests_do_not_depend_on_the_progress_of_another_study() {

@@ -254,15 +254,21 @@ impl StudyAccount {
         let excluded_patients = &directory.read_record()?.excluded_patients | &self.record.excluded_patients;
         let is_first_step = terms.kind == ChargeKind::Step && campaign.step_count == 1;
         let max_factor = if is_first_step { Cost::from(MAX_FIRST_STEP_FACTOR) } else { 1 };
-        let compute_cost = |spent_cost: Cost, study_cost: Cost, reserved_amount: Cost| {
-            let remaining_budget = lifetime_budget.saturating_sub(spent_cost).min(budget.saturating_sub(study_cost));
+        let compute_remainder = |spent_cost: Cost, study_cost: Cost| {
+            lifetime_budget.saturating_sub(spent_cost).min(budget.saturating_sub(study_cost))
+        };
+        let min_remainder = compute_remainder(record.get_max_spent_cost(), study.max_spent_cost);
+        let max_held_cost = study.max_spent_cost - durable_study.max_spent_cost;
+        let min_amount = reservation.get_max_spender_amount().saturating_sub(max_held_cost);
+        let rule = rule.limit_max_cost(terms.kind, reservation.get_new_patient_amount(), min_remainder.min(min_amount));
+        let compute_cost = |remaining_budget: Cost, reserved_amount: Cost| {
             rule.compute_cost(remaining_budget).min(remaining_budget.min(reserved_amount) / max_factor)
         };
         let compute_patient_cost = |patient: &PatientHash| {
             let study_cost = study.get_spent_cost(*patient);
             let unused_amount =
                 reservation.get_amount(*patient) - (study_cost - durable_study.get_spent_cost(*patient));
-            let cost = compute_cost(record.sum_spent_costs(*patient), study_cost, unused_amount);
+            let cost = compute_cost(compute_remainder(record.sum_spent_costs(*patient), study_cost), unused_amount);
             if excluded_patients.contains(patient) { 0 } else { cost }
         };
         let joint_bound = record.get_joint_bound(0);
@@ -274,11 +280,7 @@ impl StudyAccount {
             campaign,
             budget,
             max_cost: rule.max_cost,
-            min_cost: compute_cost(
-                record.get_max_spent_cost(),
-                study.max_spent_cost,
-                reservation.get_new_patient_amount(),
-            ),
+            min_cost: compute_cost(min_remainder, min_amount),
             plan_id: self.plan_count,
             summed_bound: BoundIncrease {
                 previous_bound: record.sum_study_bounds(),

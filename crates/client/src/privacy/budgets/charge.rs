@@ -46,7 +46,7 @@ pub struct Charge {
     pub campaign: Campaign,
     /// The lower of each patient's lifetime budget and the study's limit.
     pub budget: Cost,
-    /// The cost of a patient who had spent nothing before the campaign.
+    /// The cost of a patient who had spent nothing before the campaign. Such a patient has a weight of 1.
     pub max_cost: Cost,
     /// The cost of a patient who was in every earlier charge. It does not depend on the patients.
     pub min_cost: Cost,

@@ -17,6 +17,8 @@ pub(super) struct Reservation {
     amounts: BTreeMap<PatientHash, Cost>,
     /// For a patient whom neither the record nor another reservation listed.
     new_patient_amount: Cost,
+    /// For a patient who has spent the record's public bound, and had done so at the other reservations.
+    max_spender_amount: Cost,
 }
 
 impl Reservation {
@@ -44,7 +46,9 @@ impl Reservation {
             (patient, compute_amount(record.sum_spent_costs(patient), reserved_amount))
         });
         let new_patient_amount = compute_amount(0, others.iter().map(|other| other.new_patient_amount).sum());
-        Self { amounts: amounts.collect(), new_patient_amount }
+        let max_spender_amount =
+            compute_amount(record.get_max_spent_cost(), others.iter().map(|other| other.max_spender_amount).sum());
+        Self { amounts: amounts.collect(), new_patient_amount, max_spender_amount }
     }
 
     pub fn get_amount(&self, patient: PatientHash) -> Cost {
@@ -53,5 +57,9 @@ impl Reservation {
 
     pub fn get_new_patient_amount(&self) -> Cost {
         self.new_patient_amount
+    }
+
+    pub fn get_max_spender_amount(&self) -> Cost {
+        self.max_spender_amount.min(self.new_patient_amount)
     }
 }
