@@ -124,6 +124,9 @@ One file for each design decision: the problem, the options with their measureme
 - [one-pass-ingest](one-pass-ingest.md): A node's cost for a quantized chunk
 - [ingest-scaling](ingest-scaling.md): Why ingest did not scale to 48 nodes
 - [many-sites](many-sites.md): Work that grew with the square of the sites
+- [sync-after-publication](sync-after-publication.md): The sync after a publication
+- [many-stripes](many-stripes.md): Models with many stripes
+- [ingest-roofline](ingest-roofline.md): A node's ingest of private chunks
 - [tuning](tuning.md): Which tuning a site can feel
 - [cost-of-fixes](cost-of-fixes.md): What the fixes of 0.3.1 cost
 - [separate-machines](separate-machines.md): Runs on separate machines

@@ -1,4 +1,4 @@
-//! Encodings of one stripe of deltas or weights. This crate performs no I/O. docs/encodings.md specifies the bytes.
+//! Encodings of one stripe of deltas or weights. This crate performs no I/O. Its README.md specifies the bytes.
 //!
 //! Invariants:
 //! - An encoding depends on the arguments alone, never on the CPU.

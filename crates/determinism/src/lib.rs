@@ -3,7 +3,7 @@
 //! A seed chooses a [`scenario`]. The [`world`] runs its nodes, [`site`]s and [`operator`] while [`faults`] are
 //! injected, and [`durability`] watches the disks. Then the faults stop, the cluster must recover and then make progress
 //! with broken [`links`], and [`checker`] compares the recorded [`history`] with an independent recomputation of the
-//! [`model`]. docs/testing.md describes the fault model.
+//! [`model`]. CONTRIBUTING.md describes the fault model.
 
 mod checker;
 mod concurrent_studies;

@@ -1,4 +1,4 @@
-//! The comparison of a submission's size with the other sites', from feature level 3 on. docs/merge.md has the rule.
+//! The comparison of a submission's size with the other sites', from feature level 3 on. README.md has the rule.
 //!
 //! - A site's own figures never raise its limit above what the other sites' figures and its amount of data justify.
 //! - Refused figures count like acknowledged ones, so the reference moves once a third of the other sites agree.

@@ -1,4 +1,4 @@
-//! Feature levels: the sets of formats and rules that a release knows. docs/upgrading.md says how to add to them.
+//! Feature levels: the sets of formats and rules that a release knows. CONTRIBUTING.md says how to add to them.
 
 use serde::{Deserialize, Serialize};
 

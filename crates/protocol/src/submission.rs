@@ -124,7 +124,7 @@ impl Manifest {
 
     /// Hashes the fields up to `nonce` in order, with little-endian integers and a u64 length before each sequence, and
     /// then the bounds in `unused_tensors`.
-    /// Other clients implement this from docs/api.md.
+    /// Other clients implement this from the README.md of this crate.
     pub fn compute_id(&self) -> SubmissionId {
         let mut hasher = blake3::Hasher::new_derive_key("moefed manifest 1");
         for text in [&self.cluster_id, &self.site] {

@@ -1,4 +1,4 @@
-//! The figures of a run, derived from its history. docs/simulation.md defines each one.
+//! The figures of a run, derived from its history. README.md defines each one.
 
 mod payloads;
 mod text;
