@@ -472,7 +472,7 @@ Those with a path are committed. The others were scripts on the system tests' ha
 | Approvals of 2, 2, 2, 3 and 1 for five packages that spend all they can, with a new creation of the study | Each patient reached the limit exactly, and none exceeded it |
 | 20 kills of an agent with two private studies, each within 2 s of a charge | 25 charged steps, each with one accepted receipt |
 | Every endpoint, with the token of another study's site and operator (`tests/system/studies/test_isolation.py`) | No marker, hash or id of the other study, and no change of it |
-| 16 malformed archives through the API | All refused; nothing written outside the directory |
+| 15 malformed archives through the API | All refused; nothing written outside the directory |
 | A signature with another study, name, creation, cluster id or epsilon | Approves nothing |
 | Cohort statistics of 1e308, infinity, an array and 10^400 | Each adds at most one patient |
 | A rolling upgrade from 0.3.1; all three nodes replaced under a finished, a paused and an open study | No loss; named studies are refused until level 5 |
