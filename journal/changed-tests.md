@@ -247,7 +247,7 @@ The reader's own two changes in `promises` were then read by another model, whic
 ### Second reading
 
 A model that wrote none of these changes read each row of this section, and every other edit of an existing test since 349cfd86. Its verdicts
-are model-labelled. Every replacement is as strict as the test before it.
+are model-labelled. Every replacement is as strict as the test before it, except the tutorial's.
 
 | Test | Why |
 |---|---|
@@ -259,6 +259,8 @@ are model-labelled. Every replacement is as strict as the test before it.
 | `ranked_peers_give_the_references_...`, which had no row | It moved to `ranked_sizes.rs`, with the same reference and the same minimum of 10,000 comparisons, and now changes the sizes between them |
 | The ledger's `Harness` and `random_commands`, which had no row | Only a deleted study may delete an absent record, and only an importing study skips the invariants |
 | The three-study mode of `determinism`, which had no row | It alone accepts a released last round, and only in seeds with full disks |
+| `test_full_log_...`, `test_inspect_shows_each_role_...` | The first keeps its sizes and assertions. The second gives up the advice `--preset`, which is retired, and compares every role |
+| `examples/study`: `test_loss_falls_and_the_best_version_loads`, which had no row | **Weaker.** Its example was replaced by a private package. `test_package_trains_privately_and_its_export_loads` checks which tensors change, but neither that the model improves nor that both sites report in every version. `examples/language_model` still checks a falling loss, and `test_run.py` the best version |
 | The others | They follow a signature or a path, or add assertions |
 
 The reader's own edits, which no other model has read: `Site` and `Observer` of `tests/promises` write their files beside their history, which

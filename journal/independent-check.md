@@ -460,6 +460,13 @@ study's repair would lose data. The counts are sums over the studies.
 |---|---|---|---|---|---|
 | df29b153 | `studies`, 1 | 6 | 629 | 53 | 0 |
 | df29b153 | `studies`, 2 | 26 | 2,888 | 303 | 0 |
+| 0f707f74 | `studies`, 3; ended early, see below | 18 | 1,885 | 116 | The exit of a paused node |
+| 0f707f74 | `studies` and `zones`, 3 | 57 | 4,963 | 446 | 0 |
+| 0f707f74 | `small` and `training`, 7 | 34 | 1,320 | 70 | 0 |
+| 6e67d688 | `studies` and `small`, 4 | 50 | 4,314 | 310 | 0 |
+
+In the run that ended early, a paused node died of SIGHUP when the shell that had started the check in the background exited. A stopped `sleep`
+died in the same way, so the cause is not in the product. The later runs kept their shell.
 
 ### Other checks
 
@@ -487,15 +494,18 @@ Those with a path are committed. The others were scripts on the system tests' ha
 | 19 | A rollback of the record during one study's hold, with a restore of the cluster, refunded another study's charge: epsilon 9.32 of 8 | Fixed, and tested again |
 | 20 | An approved program that had not opened its site yet trained in a later study of the same name, which had no approval | Fixed, and tested again |
 | 21 | By publishing another package, an operator could read the time of a crash at a `differential` site to 0.3 s | Fixed, and tested again |
-| 22 | Cohort statistics beside three other open studies counted 3,220 ± 9 of 5,000 patients, because the reservation capped each cost | Open |
-| 23 | Metrics of a deleted study's model were recorded in a later study of the same name | Open |
-| 24 | Bytecode in an uploaded archive ran instead of the reviewed source | Fixed |
+| 22 | Cohort statistics beside three other open studies counted 3,220 ± 9 of 5,000 patients, because the reservation capped each cost | Fixed: 4,989 ± 14 |
+| 23 | Metrics of a deleted study's model were recorded in a later study of the same name | Fixed, and tested again |
+| 24 | Bytecode in an uploaded archive ran instead of the reviewed source | Fixed, and tested again |
 | 25 | An operator could end a hold, whose release time follows an uncharged noisy census. Found by reading | Fixed |
 | 26 | The agent refused cohort statistics, and lost its package's hash in a later study of the same name | Fixed, and tested again |
 | 27 | A study's name could be tested without a token | Fixed, and tested again |
 | 28 | A restore brought back removed members without listing them | It lists them |
 | 29 | A study with a blocked round kept every node not ready, and could not be deleted | It can be deleted |
 | 30 | A program could fill the disk through its standard input; `site exclude` missed an identifier with a blank; `account add` ignored `--study`; two hints lacked it; `site check` failed outside `default` | Fixed |
+| 31 | After the rollback of finding 19, the restored cluster refuses the latest record too | Open: [OB1](bugs/bug-OB1-refused-charge-is-witnessed.md) |
+
+The random histories and the limits were repeated on 6e67d688, with the same results.
 
 Not checked: the times of a site's requests for neighboring cohorts beside another study, the noise of score histograms beyond reading their
 clipping, a GPU in the sandbox, and a study's overhead beside others.

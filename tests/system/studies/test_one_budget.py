@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 
 import pytest
 
-from system.harness import ApiCluster, create_directory
+from system.harness import ApiCluster, create_directory, expect_failure
 from system.restore.steps import restore_backup
 from system.studies.charging import StudyProcess, compute_epsilon
 from system.studies.study_api import StudyApi
@@ -70,8 +70,8 @@ def test_interleaved_and_killed_studies_spend_at_most_the_reported_epsilon(clust
     assert EPSILON - 1 < compute_epsilon(max(sent_costs.values())) <= EPSILON
 
 
-def test_held_charge_does_not_hide_a_rollback_of_the_record_and_the_cluster(cluster):
-    """Regression: the held charge got the count of the lost one, which the file beside the key accepted."""
+def roll_back_during_hold(cluster):
+    """Rolls back the record and the cluster during a hold, whose release must fail. Returns the latest record."""
     record_path = cluster.get_state_directory(0) / "patient-budgets"
     holder, other = (StudyProcess(cluster.get_kit(0), study) for study in STUDIES[1:])
     holder.send_charge(PATIENTS)
@@ -82,12 +82,32 @@ def test_held_charge_does_not_hide_a_rollback_of_the_record_and_the_cluster(clus
     other.send_charge(PATIENTS)
     other.kill_process()
 
+    latest_record = record_path.read_bytes()
     record_path.write_bytes(old_record)
     cluster.wipe_nodes()
     restore_backup(cluster, "backup")
     with pytest.raises(RuntimeError, match="rolled back"):
         holder.call_method("release_charges")
         holder.call_method("require_witness")
+    holder.kill_process()
+    return latest_record
+
+
+def test_held_charge_does_not_hide_a_rollback_of_the_record_and_the_cluster(cluster):
+    """Regression: the held charge got the count of the lost one, which the file beside the key accepted."""
+    (cluster.get_state_directory(0) / "patient-budgets").write_bytes(roll_back_during_hold(cluster))
+    cluster.wipe_nodes()
+    restore_backup(cluster, "backup")
+    assert StudyProcess(cluster.get_kit(0), "sepsis").send_charge(PATIENTS)
+
+
+def test_latest_record_continues_after_a_rollback_during_a_hold(cluster):
+    (cluster.get_state_directory(0) / "patient-budgets").write_bytes(roll_back_during_hold(cluster))
+    with expect_failure("OB1"):
+        try:
+            StudyProcess(cluster.get_kit(0), "sepsis").send_charge(PATIENTS)
+        except RuntimeError as error:
+            raise AssertionError(error) from error
 
 
 def test_cluster_detects_a_rollback_of_the_charges_of_a_deleted_study(cluster):
