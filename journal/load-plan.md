@@ -56,3 +56,6 @@ maximum in every round, while the plan saw no saturation. I first suspected a ro
 
 The plan now counts as saturation the time after the deadline in which delayed chunks are stored. All 16 runs then had a limit, 15 of them after the first round.
 Counting that time before the deadline too would give a byte limit to a cluster with one slow disk and punctual closes.
+
+The same test later failed once for another reason. A disturbed first round had measured a third of the capacity. The following rounds measured twice the offered bytes, but their bursts
+saturated the links briefly, so the limit grew by only 5% a round. A limit now ends as soon as a round measures 8% more than the offered bytes.

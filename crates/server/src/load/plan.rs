@@ -139,7 +139,12 @@ impl LoadPlan {
                     _ => 2.0,
                 };
                 let is_used = |limit: &u64| load.site_bytes.iter().any(|bytes| 2 * bytes > *limit);
-                previous.max_upload_bytes.filter(is_used).map(|limit| (limit as f64 * growth).ceil() as u64)
+                // The limit may stem from a round that measured too little, so it ends once all offered bytes would fit.
+                let is_needed = (measured_bytes as f64) < CAPACITY_TOLERANCE * previous.offered_bytes as f64;
+                previous
+                    .max_upload_bytes
+                    .filter(|limit| is_needed && is_used(limit))
+                    .map(|limit| (limit as f64 * growth).ceil() as u64)
             });
         // Sites under a limit do not say what they would have sent.
         let is_limited = previous.max_upload_bytes.and(max_upload_bytes).is_some();
@@ -246,6 +251,16 @@ mod tests {
             plan = run_round(plan, &offered_bytes, 20_000.0);
         }
         assert_eq!(plan.get_schedule("north", Version(7)), None, "{plan:?}");
+    }
+
+    #[test]
+    fn byte_limit_ends_when_a_saturated_burst_shows_capacity_for_the_offered_bytes() {
+        let offered_bytes = [10_000; 9];
+        let plan = run_round(LoadPlan::default(), &offered_bytes, 1000.0);
+        assert!(plan.0.unwrap().max_upload_bytes.is_some(), "{plan:?}");
+        let plan = LoadPlan(plan.0.map(|status| LoadStatus { upload_window_ms: 0, ..status }));
+        let status = run_round(plan, &offered_bytes, 3000.0).0.unwrap();
+        assert_eq!((status.is_saturated, status.max_upload_bytes), (true, None), "{status:?}");
     }
 
     #[test]
